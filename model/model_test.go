@@ -63,17 +63,14 @@ func TestRemovingAnyPreconditionYieldsCounterexample(t *testing.T) {
 		"WITHOUT_INTENT_RELEASE", "WITHOUT_GRANT_GATE", "WITHOUT_EPOCH_CHECK")
 }
 
-func TestMemberAdmissionHoldsInAllStates(t *testing.T) {
-	requireNoCounterexample(t, "member_admission.pml")
+func TestWitnessQuorumsHoldInAllStates(t *testing.T) {
+	for _, macro := range []string{"ONE_OLD", "ALL_OLD", "THREE_WITNESSES"} {
+		t.Run(macro, func(t *testing.T) { requireNoCounterexample(t, "witness_quorum.pml", macro) })
+	}
 }
 
-func TestMemberAdmissionWithBoundedExclusionsHoldsInAllStates(t *testing.T) {
-	requireNoCounterexample(t, "member_admission.pml", "WITH_BOUND")
-}
-
-func TestRemovingAnyAdmissionRuleYieldsCounterexample(t *testing.T) {
-	requireCounterexamples(t, "member_admission.pml",
-		"WITHOUT_FLOOR", "WITHOUT_THIRD_ACKNOWLEDGMENT", "WITHOUT_EXCLUSION_CHECK", "WITHOUT_CATCH_UP",
-		"WITHOUT_BARRIER", "WITHOUT_TERM_RECORD", "WITHOUT_TERM_ADOPTION", "WITHOUT_QUORUM_INTERSECTION",
-		"WITHOUT_BOUND_CHECK", "WITHOUT_BOUND_WAIT", "WITHOUT_FENCE_TERM")
+func TestRemovingAnyQuorumRuleYieldsCounterexample(t *testing.T) {
+	requireCounterexamples(t, "witness_quorum.pml",
+		"WITHOUT_WITNESS_WAIT", "WITHOUT_READ_QUORUM", "WITHOUT_TAIL_REPLAY", "WITHOUT_BASE_CHECK", "WITHOUT_TERM_CHECK", "WITHOUT_TERM_RECORD",
+		"WITHOUT_FENCE", "WITHOUT_COMMIT_WITNESS", "WITHOUT_VOTER_TRUST", "WITHOUT_COMMIT_TRUST", "WITHOUT_HEARTBEAT_TRUST")
 }

@@ -67,17 +67,25 @@ SIGHUP reloads the cluster key and starts the disks that have stopped.`,
 }
 
 // applyHostDefaults checks and completes the flags that all disks of a host share.
-func (f *dsFlags) applyHostDefaults(global *globalFlags) (err error) {
+func (f *dsFlags) applyHostDefaults(global *globalFlags) error {
+	if err := f.applyIdentityDefaults(global, &f.nfsAddress, &f.controlAddress); err != nil {
+		return err
+	}
+	if len(f.disks.directories) > 0 && f.directory != "" {
+		return errors.New("--disk cannot be combined with --directory")
+	}
+	return cmp.Or(f.disks.validate(), f.checkPortRanges())
+}
+
+// applyIdentityDefaults completes the names and the addresses that a server announces.
+func (f *dsFlags) applyIdentityDefaults(global *globalFlags, listenAddresses ...*string) (err error) {
 	if len(global.adminAddresses) == 0 {
 		return errors.New("--admin-address is required")
 	}
 	if err := validateAddresses("--admin-address", global.adminAddresses); err != nil {
 		return err
 	}
-	if len(f.disks.directories) > 0 && f.directory != "" {
-		return errors.New("--disk cannot be combined with --directory")
-	}
-	for _, address := range []*string{&f.nfsAddress, &f.controlAddress} {
+	for _, address := range listenAddresses {
 		if *address, err = setup.ResolveListenAddress(*address, global.adminAddresses); err != nil {
 			return err
 		}
@@ -89,7 +97,7 @@ func (f *dsFlags) applyHostDefaults(global *globalFlags) (err error) {
 		}
 	}
 	f.config.FailureDomain = cmp.Or(f.config.FailureDomain, f.config.Name)
-	return cmp.Or(f.disks.validate(), f.checkPortRanges())
+	return nil
 }
 
 func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) error {

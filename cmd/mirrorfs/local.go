@@ -18,6 +18,7 @@ func registerLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config
 	flags.IntVar(&config.DataServerCount, "data-servers", localcluster.DefaultDataServerCount, "number of data servers")
 	flags.IntVar(&config.MDSMemberCount, "mds-members", localcluster.DefaultMDSMemberCount, "number of metadata server members, 1 or 3")
 	flags.IntVar(&config.MirrorCount, "mirrors", localcluster.DefaultMirrorCount, "default number of mirrors of a file, 2 or 3")
+	flags.BoolVar(&config.HasWitness, "witness", false, "add witness0, a witness without data in a failure domain of its own")
 	flags.IntVar(&config.MountCount, "mounts", 0, "number of FUSE mounts, at DIRECTORY/mount/0, ...")
 	flags.IntVar(&config.FailureDomainCount, "failure-domains", 0, "number of failure domains (default one for each data server)")
 	flags.Var((*byteSize)(&config.DataServerCapacityBytes), "capacity", "capacity of each data server (default that of the disk)")

@@ -90,7 +90,12 @@ func setServerStates(ctx context.Context, operator *admin.Client, name string, s
 		return err
 	}
 	servers, err := status.SelectDataServers(name)
-	if err != nil {
+	if err != nil && slices.ContainsFunc(status.Witnesses, func(witness admin.Witness) bool { return witness.Name == name }) {
+		if state != admin.ServerDead {
+			return fmt.Errorf("%s is a witness without data, so its only state is dead, which removes it", name)
+		}
+		return operator.SetServerState(ctx, name, state)
+	} else if err != nil {
 		return err
 	}
 	isRetired := func(server admin.DataServer) bool {

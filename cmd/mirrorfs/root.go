@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Nodes",
 		newMDSCommand(global),
 		newGatewayCommand(global),
+		newWitnessCommand(global),
 		newDSCommand(global),
 		newStopDiskCommand(global),
 		newMountCommand(global),

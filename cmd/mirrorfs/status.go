@@ -35,10 +35,21 @@ func newStatusCommand(global *globalFlags) *cobra.Command {
 func printStatus(output io.Writer, status admin.Status) {
 	var summary table
 	summary.addRow("Health:", cmp.Or(status.Health.String(), "unknown"))
-	summary.addRow("Metadata server:", fmt.Sprintf("%s (%s, member %d, term %d)", status.MDSAddress, status.GetLeaderName(), status.LeaderID, status.Term))
+	if status.LeaderID != 0 {
+		summary.addRow("Metadata server:", fmt.Sprintf("%s (%s, member %d, term %d)", status.MDSAddress, status.GetLeaderName(), status.LeaderID, status.Term))
+	}
 	for _, member := range status.Members {
 		summary.addRow(fmt.Sprintf("Member %d:", member.ID),
 			fmt.Sprintf("%s, %s, name %s, version %s", member.NFSAddress, member.State, member.Name, cmp.Or(member.Version, "unknown")))
+	}
+	if len(status.Witnesses) > 0 {
+		summary.addRow("Witnesses:", status.FormatWitnesses())
+	}
+	if status.WaitReason != "" {
+		// Without a leader, the counts are unknown.
+		summary.print(output)
+		printDataServers(output, status)
+		return
 	}
 	summary.addRow("Grace:", formatGrace(status.Grace))
 	summary.addRow("Clients:", status.ClientCount)
@@ -81,7 +92,10 @@ func printStatus(output io.Writer, status admin.Status) {
 
 	printInterruptedFlushes(output, status)
 	printRelayedHosts(output, status.RelayedHosts)
+	printDataServers(output, status)
+}
 
+func printDataServers(output io.Writer, status admin.Status) {
 	var servers table
 	servers.addRow("NAME", "STATE", "ONLINE", "DOMAIN", "NFS", "CAPACITY", "FREE", "OBJECTS", "DISK", "VERSION")
 	for _, server := range status.ListServersByUrgency() {

@@ -18,14 +18,11 @@ type Backend interface {
 	Operations
 	StopChecks
 	Trash
-	// Announce tells the MDS that a data server waits for admission.
-	Announce(ctx context.Context, identity control.Identity) error
+	ServerStates
 	// ExecuteIndirectCall serves a Linux host's call that a data server has refused.
 	ExecuteIndirectCall(ctx context.Context, call object.IndirectCall) (object.IndirectResult, error)
 	// ConfirmWrites returns the answer to each of a data server's queries.
 	ConfirmWrites(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error)
-	// GetStatus returns the health of the cluster.
-	GetStatus(ctx context.Context) (Status, error)
 	// GetActivity returns the traffic counters and the head of the repair queue.
 	GetActivity(ctx context.Context) (Activity, error)
 	// GetUsage measures the load by client and by user, which takes up to a second, and lists locks.
@@ -45,10 +42,25 @@ type Backend interface {
 	SetMirrorCount(ctx context.Context, path string, count uint32) error
 	// AcceptUnsavedWrites lets the repair of a file use a mirror that has unsaved writes of a revoked client.
 	AcceptUnsavedWrites(ctx context.Context, path string) error
-	// SetServerState sets the state of the named data server.
-	SetServerState(ctx context.Context, serverName string, state ServerState) error
 	// EvictClient releases all state of the named NFS client, as a lease expiry does.
 	EvictClient(ctx context.Context, clientName string) error
+}
+
+// ServerStates is the part of Backend that can end a wait for witnesses.
+type ServerStates interface {
+	// Announce tells the MDS that a data server waits for admission.
+	Announce(ctx context.Context, identity control.Identity) error
+	// GetStatus returns the health of the cluster.
+	GetStatus(ctx context.Context) (Status, error)
+	// SetServerState sets the state of the named data server.
+	SetServerState(ctx context.Context, serverName string, state ServerState) error
+}
+
+// LeaderlessBackend executes the calls that need no leader.
+type LeaderlessBackend interface {
+	ServerStates
+	// GetWaitReason says why all other calls fail.
+	GetWaitReason() string
 }
 
 // Every call is a POST to one of these URL paths.

@@ -17,17 +17,12 @@ import (
 // nothing: the caller must serve it behind the cluster key's mutual TLS.
 func NewHandler(backend Backend) http.Handler {
 	mux := http.NewServeMux()
-	registerCall(mux, announcePath, func(ctx context.Context, identity control.Identity) (emptyReply, error) {
-		return emptyReply{}, backend.Announce(ctx, identity)
-	})
+	registerServerStates(mux, backend)
 	registerCall(mux, indirectCallPath, func(ctx context.Context, call object.IndirectCall) (object.IndirectResult, error) {
 		return backend.ExecuteIndirectCall(ctx, call)
 	})
 	registerCall(mux, confirmWritesPath, func(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
 		return backend.ConfirmWrites(ctx, queries)
-	})
-	registerCall(mux, getStatusPath, func(ctx context.Context, _ request) (Status, error) {
-		return backend.GetStatus(ctx)
 	})
 	registerCall(mux, getActivityPath, func(ctx context.Context, _ request) (Activity, error) {
 		return backend.GetActivity(ctx)
@@ -56,12 +51,6 @@ func NewHandler(backend Backend) http.Handler {
 	registerCall(mux, acceptUnsavedPath, func(ctx context.Context, r request) (emptyReply, error) {
 		return emptyReply{}, backend.AcceptUnsavedWrites(ctx, string(r.Path))
 	})
-	registerCall(mux, setServerStatePath, func(ctx context.Context, r request) (emptyReply, error) {
-		if err := r.ServerState.Validate(); err != nil {
-			return emptyReply{}, err
-		}
-		return emptyReply{}, backend.SetServerState(ctx, r.ServerName, r.ServerState)
-	})
 	registerCall(mux, evictClientPath, func(ctx context.Context, r request) (emptyReply, error) {
 		return emptyReply{}, backend.EvictClient(ctx, string(r.ClientName))
 	})
@@ -70,6 +59,35 @@ func NewHandler(backend Backend) http.Handler {
 	registerStopChecks(mux, backend)
 	registerTrash(mux, backend)
 	return mux
+}
+
+// NewLeaderlessHandler is NewHandler for a member whose election is blocked. Each
+// connection carries one call, so that the next reaches the leader if there is one by then.
+func NewLeaderlessHandler(backend LeaderlessBackend) http.Handler {
+	mux := http.NewServeMux()
+	registerServerStates(mux, backend)
+	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
+		writeError(writer, fmt.Errorf("%w: %s", ErrUnavailable, backend.GetWaitReason()))
+	})
+	return http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+		writer.Header().Set("Connection", "close")
+		mux.ServeHTTP(writer, httpRequest)
+	})
+}
+
+func registerServerStates(mux *http.ServeMux, backend ServerStates) {
+	registerCall(mux, announcePath, func(ctx context.Context, identity control.Identity) (emptyReply, error) {
+		return emptyReply{}, backend.Announce(ctx, identity)
+	})
+	registerCall(mux, getStatusPath, func(ctx context.Context, _ request) (Status, error) {
+		return backend.GetStatus(ctx)
+	})
+	registerCall(mux, setServerStatePath, func(ctx context.Context, r request) (emptyReply, error) {
+		if err := r.ServerState.Validate(); err != nil {
+			return emptyReply{}, err
+		}
+		return emptyReply{}, backend.SetServerState(ctx, r.ServerName, r.ServerState)
+	})
 }
 
 func registerCall[Request, Reply any](mux *http.ServeMux, path string, execute func(context.Context, Request) (Reply, error)) {

@@ -22,7 +22,7 @@ const (
 
 // Health summarizes a Status.
 type Health struct {
-	// State is Healthy, Degraded, At risk, Full or Cannot write.
+	// State is Healthy, Degraded, At risk, Full, Cannot write or Unavailable.
 	State    string   `json:"state"`
 	Severity Severity `json:"severity"`
 	Problems []string `json:"problems"`
@@ -41,6 +41,10 @@ func (h Health) FormatProblems() string { return strings.Join(h.Problems, ", ") 
 // AssessHealth derives the Health from the other fields.
 func (s Status) AssessHealth() Health {
 	problems := s.listProblems()
+	if s.IsUnconfirmed {
+		cause := cmp.Or(s.WaitReason, "too few data servers are reachable to confirm the metadata")
+		return Health{"Unavailable", SeverityCritical, []string{cause}}
+	}
 	if s.countDomains(DataServer.isWritable) < minWritableDomainCount {
 		state := "Cannot write"
 		if s.countDomains(DataServer.isInService) >= minWritableDomainCount {
@@ -51,7 +55,7 @@ func (s Status) AssessHealth() Health {
 	}
 	switch {
 	case s.LacksLogWitnesses:
-		return Health{"Cannot write", SeverityCritical, slices.Insert(problems, 0, "changes wait for the data servers that failed last; start them or declare them dead")}
+		return Health{"Cannot write", SeverityCritical, slices.Insert(problems, 0, "changes wait for the witnesses that are offline; start them or declare them dead")}
 	case s.Repair.AtRiskFileCount > 0 || s.LostFlushCount > 0:
 		return Health{"At risk", SeverityCritical, problems}
 	case len(problems) > 0:
@@ -70,9 +74,6 @@ func (s Status) listProblems() []string {
 			problems = append(problems, fmt.Sprintf("%d %s %s", count, noun, condition))
 		}
 	}
-	if s.IsUnconfirmed {
-		problems = append(problems, "too few data servers are reachable to confirm the metadata")
-	}
 	addProblem(s.LostFlushCount, "file", "with a lost flush")
 	addProblem(s.Repair.AtRiskFileCount, "file", "at risk")
 	addProblem(s.Repair.OfflineMirrorFileCount, "file", "with an offline mirror")
@@ -84,6 +85,7 @@ func (s Status) listProblems() []string {
 		}), "data server", string(condition))
 	}
 	addProblem(countMatches(s.Members, func(member Member) bool { return !member.State.isCurrent() }), "metadata member", "not in sync")
+	addProblem(countMatches(s.Witnesses, func(witness Witness) bool { return witness.IsDedicated && !witness.IsOnline }), "witness host", "offline")
 	addProblem(len(s.Grace.MissingClients), "client", "missing")
 	addProblem(s.InterruptedFlushCount, "file", "awaiting a flush")
 	addProblem(s.PendingRepairCount, "repair", "pending")

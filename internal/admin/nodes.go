@@ -16,6 +16,8 @@ import (
 type Nodes struct {
 	Members     []Member
 	DataServers []DataServer
+	// Witnesses are the dedicated ones.
+	Witnesses []Witness
 }
 
 // HasName reports whether name is that of the server, or of its host: a disk is named HOST:DIRECTORY.
@@ -32,7 +34,7 @@ func (s Status) SelectDataServers(name string) ([]DataServer, error) {
 	return selected, nil
 }
 
-// selectableNode is a member or a data server during SelectNodes.
+// selectableNode is a member, a data server or a dedicated witness during SelectNodes.
 type selectableNode struct {
 	addresses []netip.Addr
 	// hostNames also select the nodes of the other kind on the same host, and ownName does not.
@@ -60,6 +62,10 @@ func (s Status) SelectNodes(ctx context.Context, names []string) (Nodes, error) 
 			hostNames: []string{hostName, server.FailureDomain}, ownName: server.Name,
 		})
 	}
+	witnesses := slices.DeleteFunc(slices.Clone(s.Witnesses), func(witness Witness) bool { return !witness.IsDedicated })
+	for _, witness := range witnesses {
+		nodes = append(nodes, &selectableNode{addresses: resolveHosts(ctx, witness.ControlAddress), hostNames: []string{witness.Name, witness.FailureDomain}})
+	}
 	for _, name := range names {
 		if name == "" || !selectByName(nodes, name) && !selectByName(nodes, s.getDomainSpelling(name)) {
 			return Nodes{}, fmt.Errorf("%w: %q is no data server, member, host or failure domain in mirrorfs status", ErrNotFound, name)
@@ -71,6 +77,8 @@ func (s Status) SelectNodes(ctx context.Context, names []string) (Nodes, error) 
 		case !node.isSelected:
 		case node.isMember:
 			selected.Members = append(selected.Members, s.Members[index])
+		case index >= len(s.Members)+len(s.DataServers):
+			selected.Witnesses = append(selected.Witnesses, witnesses[index-len(s.Members)-len(s.DataServers)])
 		default:
 			selected.DataServers = append(selected.DataServers, s.DataServers[index-len(s.Members)])
 		}

@@ -17,14 +17,14 @@ func TestHostNameSelectsEveryNodeOfTheHost(t *testing.T) {
 		},
 	}
 	for name, expected := range map[string]Nodes{
-		"a":         {status.Members[:1], status.DataServers[:2]},
-		"192.0.2.1": {status.Members[:1], status.DataServers[:2]},
-		"rack":      {status.Members[:1], status.DataServers[:3]},
-		"a:/disk2":  {nil, status.DataServers[1:2]},
-		"192.0.2.2": {nil, status.DataServers[2:3]},
-		"1":         {status.Members[:1], nil},
-		"mds1":      {status.Members[1:], nil},
-		"ds0":       {nil, status.DataServers[3:]},
+		"a":         {status.Members[:1], status.DataServers[:2], nil},
+		"192.0.2.1": {status.Members[:1], status.DataServers[:2], nil},
+		"rack":      {status.Members[:1], status.DataServers[:3], nil},
+		"a:/disk2":  {nil, status.DataServers[1:2], nil},
+		"192.0.2.2": {nil, status.DataServers[2:3], nil},
+		"1":         {status.Members[:1], nil, nil},
+		"mds1":      {status.Members[1:], nil, nil},
+		"ds0":       {nil, status.DataServers[3:], nil},
 	} {
 		actual, err := status.SelectNodes(t.Context(), []string{name})
 		require.NoError(t, err)

@@ -91,6 +91,10 @@ func (c *Client) CheckStop(ctx context.Context, names []string) (StopVerdict, er
 		verdict.NodeNames = append(verdict.NodeNames, server.Name)
 		stopped = append(stopped, server.Store)
 	}
+	for _, witness := range nodes.Witnesses {
+		verdict.NodeNames = append(verdict.NodeNames, witness.Name)
+		stopped = append(stopped, witness.Store)
+	}
 	reasons, err := c.checkFiles(ctx, status, stopped)
 	if err != nil {
 		return StopVerdict{}, err
@@ -102,6 +106,9 @@ func (c *Client) CheckStop(ctx context.Context, names []string) (StopVerdict, er
 	}
 	quorumReason, err := c.checkQuorum(ctx, final, nodes.Members, stopped)
 	reasons = append(reasons, quorumReason, findInterruptedServer(status, final))
+	if !verdict.BlocksWrites && final.acceptsChangesWithout(nil) && !final.acceptsChangesWithout(stopped) {
+		reasons = append(reasons, "all changes would wait, because too few witnesses would remain; first set the servers to maintenance, or stop fewer at once")
+	}
 	verdict.Reasons = slices.Compact(slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" }))
 	verdict.IsSafe = err == nil && len(verdict.Reasons) == 0
 	return verdict, err

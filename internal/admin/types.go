@@ -19,7 +19,9 @@ type Status struct {
 	ClientCount int         `json:"client_count"`
 	// IsUnconfirmed means that the MDS serves no client and admits no data server until more of them have confirmed its metadata.
 	IsUnconfirmed bool `json:"unconfirmed"`
-	// LacksLogWitnesses means that all changes wait, because too few of the data servers that would reveal their rollback are online.
+	// WaitReason says why no member leads. If it is set, only Members, DataServers and Witnesses are known.
+	WaitReason string `json:"wait_reason,omitempty"`
+	// LacksLogWitnesses means that all changes wait, because too few witnesses are online.
 	LacksLogWitnesses bool `json:"lacks_log_witnesses"`
 	// CapacityBytes and FreeBytes cover the data servers that are not dead. A disk that several share counts once.
 	CapacityBytes uint64 `json:"capacity_bytes"`
@@ -57,6 +59,9 @@ type Status struct {
 	// BlockedRepairs lists the most urgent of the pending repairs that cannot proceed.
 	BlockedRepairs []BlockedRepair `json:"blocked_repairs"`
 	DataServers    []DataServer    `json:"data_servers"`
+	Witnesses      []Witness       `json:"witnesses"`
+	// WitnessDomainCount is the number of failure domains in which a change needs witnesses.
+	WitnessDomainCount int `json:"witness_domain_count"`
 }
 
 // RelayedHost is a Linux host that reads and writes through the metadata server, because its
@@ -77,7 +82,9 @@ type InterruptedFlush struct {
 }
 
 // IsVerified reports whether the cluster is idle and every mirror of every file is online.
-func (s Status) IsVerified() bool { return s.IsIdle() && s.Repair.OfflineMirrorFileCount == 0 }
+func (s Status) IsVerified() bool {
+	return !s.IsUnconfirmed && s.IsIdle() && s.Repair.OfflineMirrorFileCount == 0
+}
 
 // IsIdle reports whether grace has ended and no verification or repair is pending.
 func (s Status) IsIdle() bool {
@@ -125,6 +132,8 @@ const (
 	MemberFollower    MemberState = "follower"
 	MemberCatchingUp  MemberState = "catching up"
 	MemberUnreachable MemberState = "unreachable"
+	// MemberWaiting is the state of a running member while Status.WaitReason is set.
+	MemberWaiting MemberState = "waiting"
 	// MemberPartitioned is the state of both followers if they have caught up, but one cannot reach the other.
 	MemberPartitioned MemberState = "partitioned"
 )
@@ -192,7 +201,7 @@ type DataServer struct {
 	State ServerState `json:"state"`
 	// Version is empty if the server has not reported one in this term.
 	Version string `json:"version"`
-	// IsOnline is true while the server is admitted and answers probes.
+	// IsOnline is true while the server answers probes, and is admitted or waits for the confirmation of the metadata.
 	IsOnline       bool           `json:"online"`
 	FailureDomain  string         `json:"failure_domain"`
 	NFSAddress     string         `json:"nfs_address"`

@@ -8,6 +8,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 )
 
 const (
@@ -29,20 +30,21 @@ const (
 )
 
 // runAnnouncements calls Config.Announce while no MDS probes the DS.
-func (s *server) runAnnouncements(ctx context.Context) {
-	if s.config.Announce == nil {
+func (c Config) runAnnouncements(ctx context.Context, getIdentity func() control.Identity) {
+	if c.Announce == nil {
 		return
 	}
 	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
 	for isRunning := true; isRunning; isRunning = contexttime.Sleep(ctx, announceInterval) {
-		if s.isProbed() {
+		identity := getIdentity()
+		if identity.IsProbed {
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, announceTimeout)
-		err := s.config.Announce(callContext, s.getIdentity())
+		err := c.Announce(callContext, identity)
 		cancel()
 		if err != nil && ctx.Err() == nil {
-			warningLimit.Do(func() { s.config.Logger.Warn("announcement to the metadata server failed", "error", err) })
+			warningLimit.Do(func() { c.Logger.Warn("announcement to the metadata server failed", "error", err) })
 		}
 	}
 }

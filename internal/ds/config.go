@@ -100,3 +100,5 @@ func (c Config) checkValues() error {
 	}
 	return nil
 }
+
+func (c Config) getFileSystem() vfs.FS { return cmp.Or(c.FileSystem, vfs.Default) }

@@ -9,17 +9,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/recordfile"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/witnessstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 )
 
 const positionFormatVersion = 1
 
-// errPositionSave stops the server, as any other failed sync does.
-var errPositionSave = errors.New("save the log position")
-
 // positionFile holds a log position of the MDS that can be later than that of the durable serviceState.
-// Replies of the MDS wait for it, so it does not share the queue of the store's log.
+// Only an MDS of release ca1c134a saves one, until its upgrade.
 type positionFile struct {
 	mutex  sync.Mutex
 	file   recordfile.File
@@ -28,7 +26,7 @@ type positionFile struct {
 
 // loadPosition applies the saved position. It creates the file, so that no later save needs space.
 func (s *server) loadPosition() (err error) {
-	fileSystem := s.witnesses.fileSystem
+	fileSystem := s.config.getFileSystem()
 	s.position.file = recordfile.File{FileSystem: fileSystem, Path: fileSystem.PathJoin(s.config.Directory, "log-position"), FormatVersion: positionFormatVersion}
 	var saved control.HistoryPosition
 	if err := s.position.file.ReadRecord(&saved); errors.Is(err, recordfile.ErrDamaged) {
@@ -61,7 +59,7 @@ func (s controlService) SavePosition(_ context.Context, request control.Position
 	}
 	err := s.position.file.OverwriteOpenFile(s.position.opened, &history)
 	if err != nil && !diskerror.IsFull(err) {
-		s.endRun(fmt.Errorf("%w: %w", errPositionSave, err))
+		s.endRun(fmt.Errorf("%w: %w", witnessstore.ErrWriteFailed, err))
 	}
 	return err
 }

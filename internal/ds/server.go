@@ -20,13 +20,16 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/mirrorcopy"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/throttle"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/witnessstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
 const (
@@ -44,7 +47,7 @@ type server struct {
 	store     *objectstore.Store
 	state     *stateKeeper
 	admission *admissionGate
-	witnesses *witnessStore
+	witness   witnessService
 	position  positionFile
 	signer    *filehandle.Signer
 	writes    *writeFilter
@@ -128,12 +131,16 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 	s := &server{
 		config: config, boot: boot, store: store, state: state, confirmer: confirmer, startTime: time.Now(),
 		admission: &admissionGate{boot: boot, state: state},
-		witnesses: newWitnessStore(config),
+		witness:   witnessService{store.GetID(), witnessstore.New(config.getFileSystem(), config.Directory, config.Logger)},
 		signer:    filehandle.NewSigner(config.Key),
 		writes:    newWriteFilter(),
 		truncates: fencing.NewTruncateTable(truncateSlotCount),
 		throttle:  throttle.New(config.MinimumCopyBytesPerSecond),
 		events:    newEventRecorder(eventWriter, boot, config.Logger),
+	}
+	defer s.witness.records.Close()
+	if err := s.witness.records.VisitRecords(func(stored witness.Record) { s.advanceHistory(stored.Committed) }); err != nil && !diskerror.IsFull(err) {
+		return err
 	}
 	if err := s.loadPosition(); err != nil {
 		return err
@@ -164,18 +171,15 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 		s.serveNFSConnection(ctx, transport, permit, serial)
 	}
 	group.Go(func() error {
-		return s.acceptConnections(ctx, s.config.NFSListener, connlimit.NewNFSConfig(s.config.MaxHostConnectionCount), serveNFS)
+		return s.config.acceptConnections(ctx, s.config.NFSListener, connlimit.NewNFSConfig(s.config.MaxHostConnectionCount), serveNFS)
 	})
-	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
-	serveControl := func(ctx context.Context, transport net.Conn, permit *connlimit.Permit, _ uint64) {
-		if err := control.ServeConnection(ctx, transport, tlsConfig, controlService{s}, s.copySourceMemory, permit.MarkAuthenticated); err != nil && ctx.Err() == nil {
-			warningLimit.Do(func() { s.config.Logger.Warn("control connection refused", "error", err) })
-		}
-	}
 	group.Go(func() error {
-		return s.acceptConnections(ctx, s.config.Key.GuardListener(s.config.ControlListener), connlimit.NewTLSConfig(), serveControl)
+		return s.config.acceptControlConnections(ctx, func(ctx context.Context, transport net.Conn, permit *connlimit.Permit) error {
+			return control.ServeConnection(ctx, transport, tlsConfig, controlService{s}, s.copySourceMemory, permit.MarkAuthenticated)
+		})
 	})
-	for _, loop := range []func(context.Context){s.throttle.Run, s.requestMemory.Run, s.copySourceMemory.Run, s.runAnnouncements, s.runStateSaves, s.runScrub} {
+	announce := func(ctx context.Context) { s.config.runAnnouncements(ctx, s.getIdentity) }
+	for _, loop := range []func(context.Context){s.throttle.Run, s.requestMemory.Run, s.copySourceMemory.Run, announce, s.runStateSaves, s.runScrub} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil
@@ -186,7 +190,7 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 		case <-s.store.Done():
 			return fmt.Errorf("store stopped: %w", s.store.Err())
 		case <-ctx.Done():
-			if cause := context.Cause(ctx); errors.Is(cause, errRunEnded) || errors.Is(cause, errPositionSave) {
+			if cause := context.Cause(ctx); errors.Is(cause, errRunEnded) || errors.Is(cause, witnessstore.ErrWriteFailed) {
 				return cause
 			}
 			return nil
@@ -195,9 +199,19 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 	return group.Wait()
 }
 
+// acceptControlConnections is acceptConnections for the control port. serve fails only for a failed handshake.
+func (c Config) acceptControlConnections(ctx context.Context, serve func(context.Context, net.Conn, *connlimit.Permit) error) error {
+	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
+	return c.acceptConnections(ctx, c.Key.GuardListener(c.ControlListener), connlimit.NewTLSConfig(), func(ctx context.Context, transport net.Conn, permit *connlimit.Permit, _ uint64) {
+		if err := serve(ctx, transport, permit); err != nil && ctx.Err() == nil {
+			warningLimit.Do(func() { c.Logger.Warn("control connection refused", "error", err) })
+		}
+	})
+}
+
 // acceptConnections calls serve for each connection, with a serial number in
 // order of acceptance. It returns after every serve call has returned.
-func (s *server) acceptConnections(
+func (c Config) acceptConnections(
 	ctx context.Context, listener net.Listener, limits connlimit.Config, serve func(context.Context, net.Conn, *connlimit.Permit, uint64),
 ) error {
 	var connections sync.WaitGroup
@@ -212,7 +226,7 @@ func (s *server) acceptConnections(
 		case err == nil:
 			permit, err := limiter.Admit(transport)
 			if err != nil {
-				warningLimit.Do(func() { s.config.Logger.Warn("connection refused", "address", listener.Addr(), "reason", err) })
+				warningLimit.Do(func() { c.Logger.Warn("connection refused", "address", listener.Addr(), "reason", err) })
 				continue
 			}
 			connections.Go(func() {
@@ -224,7 +238,7 @@ func (s *server) acceptConnections(
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
-			s.config.Logger.Warn("accept failed", "address", listener.Addr(), "error", err)
+			c.Logger.Warn("accept failed", "address", listener.Addr(), "error", err)
 			contexttime.Sleep(ctx, acceptRetryDelay)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
@@ -56,8 +57,20 @@ func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit 
 		if isForwarded && proxy.ForwardConnection(ctx, connection, permit, leader.AdminAddress, target.dialLeader, leaderChanged) {
 			break
 		}
-		if reason := n.store.GetStatus().WaitReason; reason != "" && target.refuse != nil && time.Until(deadline) < proxy.LeaderTimeout-refusalDelay {
-			target.refuse(connection, reason)
+		status := n.store.GetStatus()
+		if candidate, isBlocked := n.config.findMember(status.BlockedCandidateID); isBlocked && target.refuse != nil {
+			if candidate.ID == n.config.MemberID {
+				waitCtx, cancel := proxy.WithLeader(ctx, leaderChanged)
+				n.serveWithoutLeader(waitCtx, connection, permit)
+				cancel()
+				return
+			}
+			if proxy.ForwardConnection(ctx, connection, permit, candidate.AdminAddress, target.dialLeader, leaderChanged) {
+				break
+			}
+		}
+		if status.Role == metastore.RoleWaiting && target.refuse != nil && time.Until(deadline) < proxy.LeaderTimeout-refusalDelay {
+			target.refuse(connection, status.WaitReason)
 			break
 		}
 		// Thousands of clients wait here during an election, so they do not poll.

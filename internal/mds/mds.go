@@ -13,11 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/operator"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
@@ -108,6 +110,9 @@ type node struct {
 	store  *metastore.Store
 	// nfsPort also admits the connections that other servers forward.
 	nfsPort *nfsPort
+	// leaderless and leaderlessServer answer the operator while the election is blocked.
+	leaderless       *serverregistry.Leaderless
+	leaderlessServer *httpServer
 	// service is nil unless this member leads.
 	service atomic.Pointer[service]
 	// serviceStarted holds a channel that is closed when service is next set.
@@ -154,6 +159,11 @@ func Run(ctx context.Context, config Config) error {
 
 	runCtx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
+	n.leaderless, n.leaderlessServer = &serverregistry.Leaderless{Store: store, TLS: config.Key.ClientTLSConfig()}, newHTTPServer(runCtx, &n.config)
+	tasks.Go(func() {
+		n.leaderlessServer.serveCalls(admin.NewLeaderlessHandler(operator.LeaderlessBackend{Members: config.describeMembers(), Servers: n.leaderless}))
+	})
+	tasks.Go(func() { n.forwardDeclarations(runCtx) })
 	tasks.Go(func() { n.nfsPort.acceptConnections(runCtx, config.NFSListener) })
 	tasks.Go(func() { n.newOperatorPort().acceptConnections(runCtx, config.Key.GuardListener(config.AdminListener)) })
 	for err == nil && ctx.Err() == nil {

@@ -14,65 +14,79 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/operator"
 )
 
-// operatorServer serves the operator API of one term. It is the net.Listener of
-// its own HTTP server, fed with the connections that the member has authenticated.
-type operatorServer struct {
-	service     *service
-	backend     *operator.Backend
+// httpServer is the net.Listener of its own HTTP server, fed with the connections that the member has authenticated.
+type httpServer struct {
+	ctx         context.Context
+	config      *Config
 	connections chan net.Conn
+}
+
+func newHTTPServer(ctx context.Context, config *Config) *httpServer {
+	return &httpServer{ctx: ctx, config: config, connections: make(chan net.Conn)}
+}
+
+// operatorServer serves the operator API of one term.
+type operatorServer struct {
+	*httpServer
+	backend *operator.Backend
+}
+
+func (c *Config) describeMembers() (members []admin.Member) {
+	for _, member := range c.Members {
+		members = append(members, admin.Member{ID: member.ID, Name: member.Name, NFSAddress: member.NFSAddress, AdminAddress: member.AdminAddress})
+	}
+	return members
 }
 
 func newOperatorServer(s *service) *operatorServer {
 	self, _ := s.config.findMember(s.config.MemberID)
-	var members []admin.Member
-	for _, member := range s.config.Members {
-		members = append(members, admin.Member{ID: member.ID, Name: member.Name, NFSAddress: member.NFSAddress, AdminAddress: member.AdminAddress})
-	}
 	backend := &operator.Backend{
 		MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,
-		Members: members, Store: s.store, Leader: s.leader, Registry: s.registry, Sessions: s.sessions, Namespace: s.namespace,
+		Members: s.config.describeMembers(), Store: s.store, Leader: s.leader, Registry: s.registry, Sessions: s.sessions, Namespace: s.namespace,
 		Files: s.files, Repairs: s.repairs, Layouts: s.layouts, GetLatencies: s.nfs.GetLatencies, Trash: s.trash,
 		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(), Exports: s.exports,
 		Usage: &accounting.Sampler{Ledger: s.nfs.GetLedger(), TakeServerReports: s.registry.TakeUsageReports},
 	}
-	return &operatorServer{service: s, backend: backend, connections: make(chan net.Conn)}
+	return &operatorServer{newHTTPServer(s.ctx, &s.config), backend}
 }
 
-func (o *operatorServer) run() {
-	s := o.service
+func (o *operatorServer) run() { o.serveCalls(admin.NewHandler(o.backend)) }
+
+// serveCalls returns when the context of the server has ended.
+func (s *httpServer) serveCalls(handler http.Handler) {
 	server := &http.Server{
-		Handler:           admin.NewHandler(o.backend),
+		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return s.ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 	}
 	defer server.Close()
-	_ = server.Serve(o) // It ends only with the term.
+	_ = server.Serve(s) // Accept fails only then.
 }
 
-func (o *operatorServer) serveConnection(connection *tls.Conn) {
+func (s *httpServer) serveConnection(connection *tls.Conn) {
 	select {
-	case o.connections <- connection:
-	case <-o.service.ctx.Done():
+	case s.connections <- connection:
+	case <-s.ctx.Done():
 		connection.Close()
 	}
 }
 
 // Accept implements net.Listener.
-func (o *operatorServer) Accept() (net.Conn, error) {
+func (s *httpServer) Accept() (net.Conn, error) {
 	select {
-	case connection := <-o.connections:
+	case connection := <-s.connections:
 		return connection, nil
-	case <-o.service.ctx.Done():
+	case <-s.ctx.Done():
 		return nil, net.ErrClosed
 	}
 }
 
-// Close implements net.Listener. The end of the term stops Accept.
-func (o *operatorServer) Close() error { return nil }
+// Close implements net.Listener. The end of the context stops Accept.
+func (s *httpServer) Close() error { return nil }
 
 // Addr implements net.Listener.
-func (o *operatorServer) Addr() net.Addr { return o.service.config.AdminListener.Addr() }
+func (s *httpServer) Addr() net.Addr { return s.config.AdminListener.Addr() }
 
 func (n *node) refuseOperator(connection net.Conn, reason string) {
 	err := connection.SetDeadline(time.Now().Add(refusalDelay))

@@ -138,7 +138,6 @@ func (s *service) run() {
 	if s.awaitFiles() != nil {
 		return
 	}
-	tasks.Go(s.registry.RunWitnessSelection)
 	tasks.Go(s.repairs.Run)
 	tasks.Go(s.releaseUnrepairableFiles)
 	tasks.Go(s.layouts.RunExtraMirrors)

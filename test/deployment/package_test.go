@@ -41,6 +41,7 @@ func TestPackagedMountHelperMountsFromFstabArguments(t *testing.T) {
 	t.Parallel()
 	root := extractPackage(t)
 	for _, path := range []string{"lib/systemd/system/mirrorfs-mds.service", "lib/systemd/system/mirrorfs-ds.service", "lib/systemd/system/mirrorfs-gateway.service",
+		"lib/systemd/system/mirrorfs-witness.service",
 		"share/bash-completion/completions/mirrorfs"} {
 		require.FileExists(t, filepath.Join(root, "usr", path))
 	}
@@ -95,7 +96,7 @@ func TestPackageRemovalDisablesServicesWithoutRunningSystemd(t *testing.T) {
 	t.Parallel()
 	// The mock prints its arguments, and rejects --now as systemctl does without a bus.
 	const mock = `systemctl() { echo "$*"; case $* in *--now*) return 1 ;; esac; }; . ../../packaging/debian/prerm`
-	require.Contains(t, runProgram(t, "sh", "-c", mock, "prerm", "remove"), "disable mirrorfs-mds.service mirrorfs-ds.service mirrorfs-gateway.service\n")
+	require.Contains(t, runProgram(t, "sh", "-c", mock, "prerm", "remove"), "disable mirrorfs-mds.service mirrorfs-ds.service mirrorfs-gateway.service mirrorfs-witness.service\n")
 	require.Empty(t, runProgram(t, "sh", "-c", mock, "prerm", "upgrade"))
 }
 

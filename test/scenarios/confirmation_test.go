@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,13 +22,17 @@ import (
 
 func TestFailoverNeedsNoConfirmationByMostDataServers(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clustertest.Options{MDSMemberCount: 3, DataServerCount: 5})
+	c := startCluster(t, clustertest.Options{MDSMemberCount: 3, DataServerCount: 7})
 	c.saveFiles(contentByPath{"/file": generateData(1, 100)})
-	require.Eventually(t, func() bool {
-		status := c.GetStatus()
-		return status.Health.State == "Healthy" && !slices.ContainsFunc(status.DataServers, func(server admin.DataServer) bool { return !server.IsWitnessed })
-	}, time.Minute, 10*time.Millisecond)
-	c.applyToNodes(c.KillNode, fmt.Sprint("mds", c.GetStatus().LeaderID-1), "ds2", "ds3", "ds4")
+	status, err := c.Admin().WaitUntilSafe(c.newContext())
+	require.NoError(t, err)
+	lostNames := []string{fmt.Sprint("mds", status.LeaderID-1)}
+	for _, server := range status.DataServers {
+		if !slices.ContainsFunc(status.Witnesses[:3], func(witness admin.Witness) bool { return witness.Name == server.Name }) {
+			lostNames = append(lostNames, server.Name)
+		}
+	}
+	c.applyToNodes(c.KillNode, lostNames...)
 	c.saveFiles(contentByPath{"/other": generateData(2, 100)})
 }
 
@@ -127,7 +132,7 @@ func TestUnacknowledgedCommitsBlockNoReadAndCauseNoError(t *testing.T) {
 	c.requireIntact(expected)
 }
 
-func TestRollbackByOneChangeStopsTheMDS(t *testing.T) {
+func TestRollbackByOneChangeIsReplayedOrRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	require.NoError(t, c.client.Mkdir(c.newContext(), "/first", 0o755))
@@ -136,11 +141,11 @@ func TestRollbackByOneChangeStopsTheMDS(t *testing.T) {
 	c.applyToNodes(c.KillNode, "mds0", "ds0", "ds1")
 	c.client.Abort()
 	c.restoreDisk("mds0", image)
-	c.requireRefusalOfOldMetadata()
+	c.requireReplayOrRefusal("/second")
 }
 
 // The log takes a damaged last frame for a torn write, and drops it.
-func TestDamageToLastChangeStopsTheMDS(t *testing.T) {
+func TestDamagedLastChangeIsReplayedOrRefused(t *testing.T) {
 	t.Parallel()
 	const name = "8fKq2ZxW7p"
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
@@ -157,12 +162,16 @@ func TestDamageToLastChangeStopsTheMDS(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, content, 0))
 		}
 	}
-	c.requireRefusalOfOldMetadata()
+	c.requireReplayOrRefusal(name)
 }
 
-func (c *cluster) requireRefusalOfOldMetadata() {
-	t := c.t
+// requireReplayOrRefusal starts the MDS beside one of two data servers. That has the
+// creation of path in its tail, unless a background task has proposed a later entry.
+func (c *cluster) requireReplayOrRefusal(path string) {
 	c.applyToNodes(c.StartNode, "mds0", "ds1")
-	harness.WaitUntil(t, "the MDS stops", func() bool { return c.isStopped("mds0") })
-	require.Contains(t, c.getNode("mds0").ReadLogTail(5), "older than the data servers")
+	harness.WaitUntil(c.t, "the MDS serves or stops", func() bool {
+		output, err := c.RunCommand("stat", "--connect-timeout=1s", path)
+		require.NotContains(c.t, fmt.Sprint(output, err), "no such file")
+		return err == nil || c.isStopped("mds0") && strings.Contains(c.getNode("mds0").ReadLogTail(5), "older than the data servers")
+	})
 }

@@ -144,6 +144,3 @@ func TestUnsavedWriteLosesItsQuotaAfterOtherWriterAndRestart(t *testing.T) {
 	require.ErrorIs(t, writer.Close(), syscall.EDQUOT)
 	c.requireIntact(contentByPath{"log": []byte("Saved"), "other": other})
 }
-
-// changedIssueMessage belongs to the expected failures, which require the symptom of a known issue and then skip.
-const changedIssueMessage = "the known issue has changed; update this test and docs/known-issues.md"

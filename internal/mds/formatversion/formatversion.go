@@ -10,7 +10,7 @@ const (
 	// Log covers the payload of Raft log frames and the encoding of batches.
 	Log = 1
 	// Database covers the applied position, the witness set, and Pebble's format major version and options.
-	Database = 2
+	Database = 3
 	// Dump covers the stream of a backup or a snapshot.
 	Dump = 1
 	// Namespace covers inodes, directories, xattrs, ACLs, quotas and the trash.

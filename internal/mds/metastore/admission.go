@@ -15,12 +15,12 @@ type memberReport struct {
 	LineageID   uint64
 	// IsSeed is true if the log is exactly as Restore created it.
 	IsSeed bool
-	// IsVoter is memberState.IsVoter. IsWaiting is true until the member has joined.
-	IsVoter, IsWaiting bool
-	// IsStuck means that the member has joined, but has found no leader from which to catch up.
-	IsStuck bool
-	// Certificate is the latest one that the member has issued.
-	Certificate certificate
+	// IsVoter is memberState.IsVoter.
+	IsVoter bool
+	// IsStalled means that its disk hangs.
+	IsStalled bool
+	// IsBlocked means that it has had the votes of a majority, but could not lead.
+	IsBlocked bool
 	// Version is that of the program, padded with zeros.
 	Version paddedVersion
 	// ConnectedPeerIDs has the members to which this one has a link, and zero for each other peer.
@@ -30,12 +30,11 @@ type memberReport struct {
 // admission decides what a starting member, whose disk may be empty or rolled back, may do. It
 // performs no I/O.
 //
-// Every vote that the member has forgotten went to a peer, and every committed entry that it has
-// forgotten is in a peer's log. It therefore waits for a report from each peer, or for one report
-// with a certificate, which stands in for the other. Then:
+// Package quorum makes elections and commits safe against such a disk. The admission adds what
+// the peers know, which also covers entries that have reached no witness. The member waits for the
+// report of one peer that has a log, or of both. Then:
 //
-//   - It adopts their highest term with the vote spent, so it cannot vote twice in a term or
-//     acknowledge a deposed leader.
+//   - It adopts their lineage, and their highest term with the vote spent.
 //   - It is catching up until its durable log is as up to date as the floor, the most up-to-date
 //     reported log. Until then it does not campaign.
 //   - While catching up it votes only for a log that has reached the floor, as it would have done
@@ -49,39 +48,44 @@ type admission struct {
 	peerIDs []uint64
 	// floorsByPeer holds one report of each peer, made after this member started.
 	floorsByPeer map[uint64]memberReport
-	// ownCertificate is the result of certifyOwnLog.
-	ownCertificate certificate
-	hasJoined      bool
-	isCaughtUp     bool
+	hasJoined    bool
+	isCaughtUp   bool
 }
 
 // recordReport keeps the latest report before joining, and the lowest after it. Each report is a
 // sufficient floor, and a peer can lose an uncommitted suffix that no log would reach again.
 func (a *admission) recordReport(peerID uint64, report memberReport) {
-	if !a.hasJoined || report.Last.compare(a.floorsByPeer[peerID].Last) < 0 {
-		a.floorsByPeer[peerID] = report
+	floor, found := a.floorsByPeer[peerID]
+	if !a.hasJoined || !found || report.Last.compare(floor.Last) < 0 {
+		a.floorsByPeer[peerID], a.isCaughtUp = report, false
 	}
 }
 
-// applyCertificate replaces the floors with report, which certifies this member. A peer that has failed cannot
-// lower its floor, which may include entries that no other log has. A restart would have the same effect.
-func (a *admission) applyCertificate(peerID uint64, report memberReport) {
-	if a.hasJoined && len(a.floorsByPeer) > 1 {
-		a.floorsByPeer = map[uint64]memberReport{peerID: report}
+// replaceFloors records the reports, and drops the floors of the other peers. A peer that has
+// failed cannot lower its floor, which may include entries that no other log has.
+func (a *admission) replaceFloors(reportsByPeer map[uint64]memberReport) {
+	for _, id := range a.peerIDs {
+		if report, found := reportsByPeer[id]; found {
+			a.recordReport(id, report)
+		} else {
+			delete(a.floorsByPeer, id)
+		}
 	}
 }
 
 // tryJoin returns the state with which the member, whose log ends at last, starts raft. The
 // error says what it is waiting for.
-func (a *admission) tryJoin(state memberState, last entryID, incarnation uint64) (memberState, error) {
+func (a *admission) tryJoin(state memberState, last entryID) (memberState, error) {
 	missingIDs := slices.DeleteFunc(slices.Clone(a.peerIDs), func(id uint64) bool {
 		_, hasReported := a.floorsByPeer[id]
 		return hasReported
 	})
-	isCertified := slices.ContainsFunc(a.peerIDs, func(id uint64) bool { return a.floorsByPeer[id].Certificate.Incarnation == incarnation })
-	if len(missingIDs) > 0 && !isCertified && a.ownCertificate.Incarnation == 0 {
-		return state, fmt.Errorf("members %v must be reachable to verify this member's disk, "+
-			"unless the data servers confirm that one reachable member holds all metadata; "+
+	hasPeerWithLog := slices.ContainsFunc(a.peerIDs, func(id uint64) bool {
+		report := a.floorsByPeer[id]
+		return report.IsVoter && report.Last.Index > 0 && !report.IsSeed
+	})
+	if len(missingIDs) > 0 && !hasPeerWithLog {
+		return state, fmt.Errorf("members %v must be reachable, unless one peer already holds the metadata; "+
 			"to replace a lost member, start an empty one with its ID", missingIDs)
 	}
 	hasLineage := last.Index > 0
@@ -94,8 +98,8 @@ func (a *admission) tryJoin(state memberState, last entryID, incarnation uint64)
 			}
 			state.LineageID, hasLineage = report.LineageID, true
 		}
-		if term := max(report.Term, report.Certificate.ElectionTerm, a.ownCertificate.ElectionTerm); term > state.Term {
-			state.Term = term
+		if report.Term > state.Term {
+			state.Term = report.Term
 			state.Vote = 0
 		}
 	}
@@ -117,7 +121,7 @@ func (a *admission) getFloor() (floor memberReport) {
 	return floor
 }
 
-// updateCaughtUp returns true at the one call where the durable log has reached the floor.
+// updateCaughtUp returns true at each call where the durable log has reached the floor.
 func (a *admission) updateCaughtUp(durable entryID) bool {
 	if a.isCaughtUp || !a.hasJoined || durable.compare(a.getFloor().Last) < 0 {
 		return false

@@ -12,7 +12,7 @@ func joinWithReports(t *testing.T, state memberState, second, third memberReport
 	a.recordReport(2, second)
 	a.recordReport(3, third)
 	state.Identity.MemberID = 1
-	state, err := a.tryJoin(state, entryID{}, 1)
+	state, err := a.tryJoin(state, entryID{})
 	require.NoError(t, err)
 	return a, state
 }
@@ -40,12 +40,11 @@ func TestFloorFollowsALostSuffixButNotNewEntries(t *testing.T) {
 	require.True(t, a.updateCaughtUp(entryID{2, 9}))
 }
 
-func TestCertificateRemovesFloorOfFailedPeer(t *testing.T) {
-	issuer := memberReport{Last: entryID{2, 8}}
-	a, _ := joinWithReports(t, memberState{}, memberReport{Last: entryID{2, 10}}, issuer)
+func TestFloorOfFailedPeerIsDropped(t *testing.T) {
+	survivor := memberReport{Last: entryID{2, 8}}
+	a, _ := joinWithReports(t, memberState{}, memberReport{Last: entryID{2, 10}}, survivor)
 	require.False(t, a.updateCaughtUp(entryID{2, 8}))
-	a.applyCertificate(3, issuer)
-	a.recordReport(2, memberReport{Last: entryID{2, 10}})
+	a.replaceFloors(map[uint64]memberReport{3: survivor})
 	require.False(t, a.allowsVote(true, entryID{2, 7}))
 	require.True(t, a.updateCaughtUp(entryID{2, 8}))
 }

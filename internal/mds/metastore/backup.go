@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -93,4 +94,16 @@ func restoreBackup(ctx context.Context, config Config, input io.Reader, minimumT
 		LineageID: xxh3.Hash(fmt.Appendf(nil, "%d %d", dump.checksum, seed.Term)) | 1,
 	}
 	return BackupInfo(dump.applied), errors.Join(log.appendFrame(ctx, state, seed, nil), log.close())
+}
+
+// ScanApplied calls visit for each applied key with prefix. It needs no leader, so the values may be outdated.
+func (s *Store) ScanApplied(prefix []byte, visit func(key, value []byte) error) error {
+	return s.applier.readConsistently(func(_ entryID, iterator *pebble.Iterator) error {
+		for iterator.SeekGE(prefix); iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix); iterator.Next() {
+			if err := visit(iterator.Key(), iterator.Value()); err != nil {
+				return err
+			}
+		}
+		return iterator.Error()
+	})
 }

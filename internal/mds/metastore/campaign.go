@@ -1,98 +1,216 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
-type campaignState int
+const (
+	// lateWitnessTicks is how long a member that has just started waits for the witnesses beyond
+	// a quorum. They reveal a rollback that has included the disks of that quorum.
+	lateWitnessTicks = 44
+	// blockedTickDivisor slows the election timeout of a member whose campaign was blocked.
+	// The latest candidate keeps calling the witnesses, so further ones would only use up terms.
+	blockedTickDivisor = 8
+)
+
+type campaignStage int
 
 const (
 	// campaignNew waits until the log is durable, so that its witness sets can be read.
-	campaignNew campaignState = iota
+	campaignNew campaignStage = iota
 	// campaignRecording waits for the witnesses to store the term.
 	campaignRecording
-	// campaignForMajority has recorded the term, and needs one more vote.
-	campaignForMajority
-	// campaignForAllVotes could not record it, and needs the vote of every member that has one.
-	campaignForAllVotes
+	// campaignVoting follows the verdicts of the election.
+	campaignVoting
+	// campaignAbandoned waits for the next campaign.
+	campaignAbandoned
 )
 
-// campaign is this member's candidacy in one term.
-//
-// A member with a rolled-back disk has forgotten its votes, and may join while the member that it
-// voted for is absent. So that it cannot elect a second leader of that term, each won term is
-// known to the witnesses or to all three members. The witnesses learn it before any vote is
-// requested, because a voter could otherwise restart and read them too early.
+// campaign performs the I/O of a quorum.Election while raft is a candidate.
 type campaign struct {
-	term      uint64
-	state     campaignState
-	witnesses *witnessWriter
-	// requests and votes are the messages that are held back.
-	requests, votes []*raftpb.Message
+	term     uint64
+	stage    campaignStage
+	ageTicks int
+	// config is the latest in the log. It, election and endCalls are set after campaignNew.
+	config   quorum.Config
+	election *quorum.Election
+	endCalls context.CancelFunc
+	// votes are held back from raft until the election is won. untriedCount is the number of witnesses whose first call has not ended.
+	untriedCount int
+	votes        []*raftpb.Message
 }
 
-// isRecordingTerm reports whether this member's vote requests are held back. Meanwhile it starts
+// updateCampaign follows raft's role.
+func (n *node) updateCampaign() {
+	isCandidate := n.raft.BasicStatus().RaftState == raft.StateCandidate
+	if n.campaign != nil && (!isCandidate || n.campaign.term != n.state.Term) {
+		n.campaign.endCalls()
+		n.campaign = nil
+	}
+	if isCandidate && n.campaign == nil {
+		n.campaign, n.wasCampaignBlocked = &campaign{term: n.state.Term, endCalls: func() {}}, false
+	}
+}
+
+// isRecordingTerm reports whether this member's campaign waits for its first witnesses. Meanwhile it starts
 // and supports no other election, so that witnesses with slow disks cannot prevent all of them.
 func (n *node) isRecordingTerm() bool {
-	return n.campaign != nil && n.campaign.term == n.state.Term && n.campaign.state <= campaignRecording
+	return n.campaign != nil && n.campaign.stage <= campaignRecording
 }
 
-func (n *node) holdVoteRequest(request *raftpb.Message) {
-	if n.campaign == nil || n.campaign.term != request.GetTerm() {
-		n.campaign = &campaign{term: request.GetTerm()}
+func (n *node) holdVote(vote *raftpb.Message) {
+	if current := n.campaign; current != nil && current.term == vote.GetTerm() {
+		current.votes = append(current.votes, vote)
 	}
-	n.campaign.requests = append(n.campaign.requests, request)
 }
 
-// advanceCampaign records the term of a new campaign, and then sends its vote requests.
 func (n *node) advanceCampaign() {
 	current := n.campaign
-	if !n.isRecordingTerm() || current.state != campaignNew || n.index.getLastID() != n.lastID ||
-		n.applier.applied.getValue().database.generation != n.state.Generation {
+	// Raft may have left the term in a step whose Ready is still unhandled.
+	if current == nil || n.raft.HasReady() {
 		return
 	}
-	sets, err := n.loadWitnessSets()
+	isLogDurable := n.index.getLastID() == n.lastID && n.applier.applied.getValue().database.generation == n.state.Generation
+	if current.stage == campaignNew && isLogDurable {
+		n.beginRecording(current)
+	}
+	if current.stage == campaignRecording && (current.untriedCount == 0 || n.canSkipLateWitnesses(current)) {
+		current.stage = campaignVoting
+	}
+	if current.stage == campaignVoting {
+		n.followVerdict(current)
+	}
+}
+
+func (n *node) canSkipLateWitnesses(current *campaign) bool {
+	return current.election.IsTermOnQuorum() && (n.isTrusted || current.ageTicks >= lateWitnessTicks)
+}
+
+func (n *node) beginRecording(current *campaign) {
+	configs, err := n.loadWitnessConfigs()
 	if err != nil {
 		n.supervisor.stop(err)
 		return
 	}
-	current.state = campaignRecording
-	current.witnesses = newWitnessWriter(n.config.CallWitness, sets, n.state.LineageID)
-	n.startWitnessTask(func(ctx context.Context) error {
-		_, err := current.witnesses.writeRecord(ctx, witness.Record{ElectionTerm: current.term})
-		return err
-	}, func(err error) {
-		current.state = campaignForMajority
-		if err != nil {
-			current.state = campaignForAllVotes
-		}
-		for _, request := range current.requests {
-			n.sendMessage(request)
-		}
-	})
+	var sets []quorum.Set
+	for _, current.config = range configs {
+		sets = append(sets, current.config.ListSets()...)
+	}
+	ctx, endCalls := context.WithCancel(n.supervisor.ctx)
+	current.stage, current.election, current.endCalls = campaignRecording, quorum.NewElection(current.term, len(n.config.Peers), sets), endCalls
+	witnesses := current.election.ListWitnesses()
+	current.untriedCount = len(witnesses)
+	n.requiredWitnesses.setValue(witnesses)
+	for _, target := range witnesses {
+		go n.recordTerm(ctx, current, target, witness.Record{LineageID: n.state.LineageID, ElectionTerm: current.term})
+	}
 }
 
-// handleVote passes a granted vote to raft once the campaign has enough of them.
-func (n *node) handleVote(vote *raftpb.Message) {
-	current := n.campaign
-	if current == nil || current.term != vote.GetTerm() {
-		return
-	}
-	current.votes = append(current.votes, vote)
-	for id, other := range n.peersByID {
-		hasVoted := slices.ContainsFunc(current.votes, func(held *raftpb.Message) bool { return held.GetFrom() == id })
-		// An empty member is the one lost disk that is tolerated, so no voter is rolled back.
-		isEmpty := other.outbox != nil && !other.report.IsVoter
-		if current.state != campaignForMajority && !hasVoted && !isEmpty {
+// recordTerm calls target until it answers or the campaign ends.
+func (n *node) recordTerm(ctx context.Context, current *campaign, target quorum.Witness, update witness.Record) {
+	for isFirstCall := true; ctx.Err() == nil; isFirstCall = false {
+		reply, err := n.callWitness(ctx, target, update)
+		n.postEvent(func() {
+			if isFirstCall {
+				current.untriedCount--
+			}
+			if err == nil {
+				current.election.RecordAnswer(target.ID, reply.Previous)
+			}
+		})
+		if err == nil {
 			return
 		}
+		waitForDuration(ctx, witnessRetryDelay)
 	}
-	for _, held := range current.votes {
-		n.stepRaft(held)
+}
+
+func (n *node) followVerdict(current *campaign) {
+	for _, vote := range current.votes {
+		current.election.RecordVote(vote.GetFrom(), isSenderTrusted(vote))
 	}
+	emptyCount := 0
+	for id, other := range n.peersByID {
+		hasVoted := slices.ContainsFunc(current.votes, func(vote *raftpb.Message) bool { return vote.GetFrom() == id })
+		if other.outbox != nil && !other.report.IsVoter && !hasVoted {
+			emptyCount++
+		}
+	}
+	log := quorum.Log{Last: witness.Position(n.lastID), CommittedIndex: n.state.Commit, Contains: func(position witness.Position) bool {
+		term, err := n.index.Term(position.Index)
+		return err == nil && term == position.Term
+	}}
+	switch current.election.Decide(log, emptyCount, n.lossByWitness) {
+	case quorum.NeedsVotes:
+	case quorum.NeedsWitnesses:
+		n.blockCampaign(n.describeMissingWitnesses(current))
+	case quorum.NeedsOtherMember:
+		n.blockCampaign("the witnesses have seen metadata that this member and its peer lack; start the third member")
+	case quorum.NeedsLaterTerm:
+		current.stage = campaignAbandoned
+		n.adoptTerm(current.election.GetPreviousTerm())
+		n.startEarlyElection()
+	case quorum.NeedsReplay:
+		tail, _ := current.election.GetReplay(log)
+		n.replayTail(tail)
+	case quorum.Outdated:
+		n.supervisor.stop(fmt.Errorf("%w: the witnesses have seen a log beyond index %d of term %d, at which this directory ends", ErrOutdated, n.lastID.Index, n.lastID.Term))
+	case quorum.Won:
+		n.wonConfig = current.config
+		for _, vote := range current.votes {
+			n.stepRaft(vote)
+		}
+	}
+}
+
+// replayTail appends the entries as if their leader had sent them. That ends raft's candidacy, so another begins.
+func (n *node) replayTail(tail witness.Tail) {
+	n.logger.Info("replaying log entries of the witnesses", "first_index", tail.Base.Index+1, "entry_count", len(tail.Entries))
+	message := &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(n.config.MemberID), To: new(n.config.MemberID), Term: new(n.state.Term),
+		LogTerm: new(tail.Base.Term), Index: new(tail.Base.Index),
+	}
+	for offset, entry := range tail.Entries {
+		message.Entries = append(message.Entries, &raftpb.Entry{Term: new(entry.Term), Index: new(tail.GetPosition(offset + 1).Index), Data: entry.Data})
+	}
+	n.stepRaft(message)
+	n.startCampaign()
+}
+
+// adoptTerm makes raft a follower if term is later than its own.
+func (n *node) adoptTerm(term uint64) {
+	if term > n.state.Term {
+		n.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(n.config.MemberID), To: new(n.config.MemberID), Term: &term})
+	}
+}
+
+func (n *node) blockCampaign(reason string) {
+	if n.waitReason != reason {
+		n.logger.Warn("metadata member cannot lead", "reason", reason)
+	}
+	n.waitReason, n.wasCampaignBlocked = reason, true
+}
+
+func (n *node) describeMissingWitnesses(current *campaign) string {
+	var names []string
+	for _, target := range current.election.ListWitnesses() {
+		if !current.election.HasRecord(target.ID) {
+			names = append(names, cmp.Or(target.Name, target.Address))
+		}
+	}
+	remedy := "start them, or declare them dead"
+	if len(current.votes) < len(n.config.Peers) {
+		remedy = "start them, or the third member"
+	}
+	return fmt.Sprintf("too few witnesses confirm the metadata, because [%s] do not answer; %s", strings.Join(names, ", "), remedy)
 }

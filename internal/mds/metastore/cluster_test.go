@@ -73,16 +73,18 @@ func TestPausedLeaderFailsWaitDurableAfterItsSuccessorIsElected(t *testing.T) {
 func TestWaitDurableWithoutBatchesWritesNoEntry(t *testing.T) {
 	c := newTestCluster(t, 1)
 	id, leader := c.startAll()
+	// An untrusted member makes the leader write an entry.
+	waitUntil(t, "the leader trusts both followers", func() bool {
+		statuses, err := c.members[id].store.GetPeerStatuses(t.Context())
+		firstID, secondID := getOtherIDs(id)
+		return err == nil && statuses[firstID].IsCaughtUp && statuses[secondID].IsCaughtUp
+	})
+	require.NoError(t, leader.WaitDurable(newTestContext(t)))
 	index := leader.GetCommittedIndex()
 	for range 100 {
 		require.NoError(t, leader.WaitDurable(newTestContext(t)))
 	}
-	entryCount := leader.GetCommittedIndex() - index
-
-	// Each exclusion of a late member can write one entry. Without one, the bound is 0.
-	node, exclusionCount := c.members[id].store.node, make(chan uint64, 1)
-	node.postEvent(func() { exclusionCount <- node.leadership.gate.exclusion.Sequence })
-	require.LessOrEqual(t, entryCount, <-exclusionCount)
+	require.Equal(t, index, leader.GetCommittedIndex())
 }
 
 func TestSlowDisksAndAnIsolatedFollowerCauseNoElection(t *testing.T) {
@@ -228,7 +230,7 @@ func TestTwoEmptyMembersElectNobody(t *testing.T) {
 	c.members[holderID].disk = vfs.NewCrashableMem()
 	c.startMembers(testMemberIDs...)
 	c.requireNoNewLeader()
-	require.Equal(t, RoleFollower, c.members[laggingID].store.GetStatus().Role)
+	require.Equal(t, RoleCatchingUp, c.members[laggingID].store.GetStatus().Role)
 }
 
 func TestRandomFaultsUnderLoadLoseNoAcknowledgedBatch(t *testing.T) {
@@ -255,6 +257,8 @@ func TestRandomFaultsUnderLoadLoseNoAcknowledgedBatch(t *testing.T) {
 					c.members[damagedID].disk = disk
 				}
 				c.startMembers(crashedIDs...)
+				// A member that was elected between the two crashes resigns once it has seen both restarts.
+				c.waitUntilCaughtUp(leader, crashedIDs...)
 				id, leader = c.awaitNewLeader()
 
 				stop = c.load.startWriters(t, leader)

@@ -31,7 +31,8 @@ type Config struct {
 	Listener net.Listener
 	// ServerTLS and ClientTLS must authenticate both ends. Three members require them.
 	ServerTLS, ClientTLS *tls.Config
-	// CallWitness reaches the servers that Leader.SetWitnesses has named. It may be nil if there never were any.
+	// CallWitness reaches the servers that Leader.SetWitnesses has named. If it is nil, as
+	// for a tool that serves no client, the store ignores them and trusts its disk.
 	CallWitness WitnessCall
 	// CountReachableServers probes the addresses of a HandoverOffer. If it is nil, the member accepts no offer.
 	CountReachableServers func(ctx context.Context, addresses []string) int

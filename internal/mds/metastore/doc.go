@@ -4,7 +4,7 @@
 // # Write path
 //
 // Leader.Submit adds a batch to an in-memory overlay and to the open commit group. The node
-// goroutine proposes each group as one Raft entry, the log writer syncs it, and the commit wakes
+// goroutine proposes each group as one Raft entry, the log writers and the witnesses sync it, and the commit wakes
 // the group's WaitDurable callers. The applier then writes the entry to Pebble, which has no
 // write-ahead log of its own, and removes it from the overlay. Periodic Pebble flushes bound the
 // log tail that a restart replays.
@@ -12,18 +12,15 @@
 // # Empty and old disks
 //
 // A member cannot tell from its own disk that the disk was rolled back, so it distrusts the disk at
-// every start. The admission type has the rules. With three members they guarantee:
+// every start. Package quorum and the admission type have the rules. They guarantee:
 //
-//   - No committed batch is lost and no term has two leaders, under any crashes, pauses and
-//     partitions, provided that at most one member at a time has an empty or rolled-back disk and
-//     has not caught up yet. This includes a restart of all members at once.
-//   - A starting member takes no part until it has reached both other members, in any state, or
-//     one such that either holds every committed entry. Witnesses outside the members prove that: see
-//     commitGate, campaign and certificate, and model/member_admission.pml.
+//   - With three members, no committed batch is lost and no term has two leaders, under any crashes,
+//     pauses and partitions, provided that at most one member at a time has an empty or rolled-back
+//     disk and has not caught up yet. This includes a restart of all members at once.
+//   - However many members are rolled back, a batch for which Leader.RunAfterWitnessed has
+//     succeeded is in the log of every later leader. If there can be none, the store stops.
 //   - A new cluster forms only when all three members are empty. With two empty members the cluster
 //     stays down; take a Backup from the third and Restore it.
-//
-// Two rolled-back disks, or the rolled-back disk of a one-member cluster, are not detected here.
 //
 // To replace a member, start an empty one with the same ID. If its address differs, restart the
 // other members one at a time with the new Config.Peers.

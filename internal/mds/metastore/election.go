@@ -1,6 +1,10 @@
 package metastore
 
-import "go.etcd.io/raft/v3"
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3"
+)
 
 const (
 	// campaignSpacingTicks separates the campaigns of two members, which avoids split votes.
@@ -39,8 +43,41 @@ func (n *node) tickEarlyElection() {
 		n.election.delayTicks--
 	default:
 		n.election.delayTicks = campaignPeriodTicks - 1
-		if err := n.raft.Campaign(); err != nil {
-			n.logger.Warn("raft refused to campaign", "error", err)
+		n.startCampaign()
+	}
+}
+
+func (n *node) startCampaign() {
+	if err := n.raft.Campaign(); err != nil {
+		n.logger.Warn("raft refused to campaign", "error", err)
+	}
+}
+
+// retryBlockedElection follows the arrival or the loss of a peer, which changes who can win.
+func (n *node) retryBlockedElection() {
+	if n.raft != nil && n.waitReason != "" {
+		n.waitReason, n.wasCampaignBlocked = "", false
+		n.startEarlyElection()
+	}
+}
+
+// isBlocked ignores a wait for witnesses that are merely starting a little later.
+func (n *node) isBlocked() bool { return n.waitReason != "" && n.leaderlessTicks > 2*electionTicks }
+
+// findBlockedCandidate returns Status.BlockedCandidateID.
+func (n *node) findBlockedCandidate() uint64 {
+	isBlocked, bestID, bestLast := n.isBlocked(), n.config.MemberID, n.lastID
+	for id, other := range n.peersByID {
+		if other.outbox == nil || !n.canCommunicate(other) {
+			continue
+		}
+		isBlocked = isBlocked || other.report.IsBlocked
+		if cmp.Or(other.report.Last.compare(bestLast), cmp.Compare(bestID, id)) > 0 {
+			bestID, bestLast = id, other.report.Last
 		}
 	}
+	if !isBlocked {
+		return 0
+	}
+	return bestID
 }

@@ -22,15 +22,13 @@ const (
 // WaitDurable return ErrNotLeader and Submit has no effect. A prefix of its batches is committed,
 // and that prefix is final before any later Leader exists.
 type Leader struct {
-	term           uint64
-	joinIndex      uint64
-	firstIndex     uint64
-	database       *database
-	queue          *commitQueue
-	committedIndex atomic.Uint64
-	idCounter      atomic.Uint64
-	// witnesses is nil with one member.
-	witnesses *witnessWriter
+	term       uint64
+	joinIndex  uint64
+	firstIndex uint64
+	database   *database
+	queue      *commitQueue
+	idCounter  atomic.Uint64
+	witnesses  *witnessWriter
 }
 
 // Term returns the leadership term, which is higher than that of every earlier Leader.
@@ -57,7 +55,7 @@ func (l *Leader) Done() <-chan struct{} { return l.queue.done }
 
 // GetCommittedIndex returns the index of the latest committed log entry. It covers every batch
 // for which WaitDurable has returned nil.
-func (l *Leader) GetCommittedIndex() uint64 { return l.committedIndex.Load() }
+func (l *Leader) GetCommittedIndex() uint64 { return l.witnesses.committedIndex.Load() }
 
 // Submit makes batch visible to Get and Scan atomically and queues it for commit. Batches commit
 // in submission order. Submit blocks only while the backlog is full. It copies batch, which may

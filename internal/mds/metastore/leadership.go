@@ -3,10 +3,15 @@ package metastore
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
 // An entry of at least busyEntryBytes is a sign of load. While it is uncommitted, the next
@@ -20,11 +25,10 @@ const (
 // leadership is the node's state for one term in which raft is the leader.
 type leadership struct {
 	term, firstIndex uint64
-	// gate, gateTicks and witnesses are nil with one member. isRecording is set during a write of the gate's exclusion.
-	gate        *commitGate
-	gateTicks   <-chan time.Time
-	witnesses   *witnessWriter
-	isRecording bool
+	gate             quorum.CommitGate
+	witnesses        *witnessWriter
+	// limitIndex is the highest index whose commit the gate has permitted.
+	limitIndex uint64
 	// proposedIndex is the last entry of the term; initially the empty entry that raft appends.
 	proposedIndex uint64
 	// nextProposalTime applies while proposedIndex is uncommitted. proposalTimer, which may be nil, ends that wait.
@@ -57,12 +61,7 @@ func (n *node) updateLeadership(readStates []raft.ReadState) {
 		return
 	}
 	if n.leadership == nil {
-		n.leadership = &leadership{term: n.state.Term, firstIndex: n.lastID.Index, proposedIndex: n.lastID.Index, finishedIndex: n.lastID.Index}
-		if n.config.isReplicated() {
-			n.leadership.gate = newCommitGate(n.config.getMemberIDs(), n.lastID, n.state.Commit)
-			n.leadership.gateTicks = time.Tick(gateTickInterval)
-			n.leadership.witnesses = n.campaign.witnesses
-		}
+		n.beginLeadership()
 	}
 	current := n.leadership
 	if current.leader == nil {
@@ -74,13 +73,37 @@ func (n *node) updateLeadership(readStates []raft.ReadState) {
 			current.confirmation = nil
 		}
 	}
-	current.leader.committedIndex.Store(n.state.Commit)
+	current.witnesses.committedIndex.Store(n.state.Commit)
 	for ; current.finishedIndex < min(current.proposedIndex, n.state.Commit); current.finishedIndex++ {
 		current.leader.queue.finishOldest()
 	}
 }
 
+// beginLeadership runs when raft has appended the first entry of the term. The campaign has waited until all earlier ones are durable.
+func (n *node) beginLeadership() {
+	firstIndex := n.lastID.Index
+	current := &leadership{term: n.state.Term, firstIndex: firstIndex, proposedIndex: firstIndex, finishedIndex: firstIndex, limitIndex: n.state.Commit}
+	for _, id := range n.config.getMemberIDs() {
+		current.gate = append(current.gate, quorum.MemberProgress{ID: id})
+	}
+	baseTerm, termErr := n.index.Term(n.state.Commit)
+	uncommitted, err := n.index.readEntries(n.state.Commit+1, firstIndex, math.MaxUint64)
+	if err = errors.Join(termErr, err); err != nil {
+		n.supervisor.stop(fmt.Errorf("read the log from index %d: %w", n.state.Commit, err)) // The writer then sends nothing.
+	}
+	tail := witness.Tail{Base: witness.Position{Term: baseTerm, Index: n.state.Commit}}
+	for _, entry := range uncommitted {
+		tail.Entries = append(tail.Entries, witness.Entry{Term: entry.GetTerm(), Data: entry.Data})
+	}
+	tail.Entries = append(tail.Entries, witness.Entry{Term: current.term})
+	current.witnesses = startWitnessWriter(n, n.wonConfig, tail)
+	n.leadership = current
+}
+
 func (n *node) endLeadership() {
+	if n.leadership != nil {
+		n.leadership.witnesses.stop()
+	}
 	if n.leadership != nil && n.leadership.leader != nil {
 		n.leader.setValue(nil)
 		n.leadership.leader.queue.stop()
@@ -99,11 +122,7 @@ func (n *node) advanceLeadership() {
 	if current == nil || n.raft.HasReady() || n.supervisor.ctx.Err() != nil {
 		return
 	}
-	if current.gate != nil {
-		if n.advanceExclusion(); current.gate.isBarrierDue(current.proposedIndex) {
-			n.proposeBarrier()
-		}
-	}
+	n.passAcknowledgments(0)
 	if current.leader == nil {
 		n.publishLeader()
 		return
@@ -124,17 +143,6 @@ func (n *node) advanceLeadership() {
 	}
 }
 
-// proposeBarrier proposes an entry without the usual delays, because the leader's own disk may be the excluded one.
-func (n *node) proposeBarrier() {
-	if current := n.leadership; current.leader == nil {
-		current.finishedIndex++
-		n.proposeEntry(nil)
-	} else {
-		current.leader.queue.openGroup()
-		n.proposeOpenGroup()
-	}
-}
-
 func (n *node) proposeOpenGroup() {
 	current := n.leadership
 	if sealed := current.leader.queue.sealGroup(current.proposedIndex + 1); sealed != nil {
@@ -149,6 +157,7 @@ func (n *node) proposeOpenGroup() {
 func (n *node) proposeEntry(data []byte) {
 	current := n.leadership
 	current.proposedIndex++
+	current.witnesses.appendEntry(data)
 	if err := n.raft.Propose(data); err != nil {
 		panic(fmt.Sprintf("metastore: leader of term %d cannot propose entry %d: %v", current.term, current.proposedIndex, err))
 	}
@@ -175,6 +184,6 @@ func (n *node) publishLeader() {
 	queue := newCommitQueue(n.config.isReplicated(), n.wakeup, n.applier.latencies)
 	current.leader = &Leader{term: current.term, joinIndex: n.joinIndex, firstIndex: current.firstIndex, database: applied.database, queue: queue}
 	current.leader.witnesses = current.witnesses
-	current.leader.committedIndex.Store(n.state.Commit)
+	current.witnesses.committedIndex.Store(n.state.Commit)
 	n.leader.setValue(current.leader)
 }

@@ -7,12 +7,14 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/time/rate"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 )
 
 const (
@@ -27,8 +29,8 @@ const (
 	idleFrameTicks = 4
 
 	maxAppendBytes = 1 << 20
-	// Raft regards an entry as in flight until the commitGate permits its commit. The limits
-	// exceed all uncommitted entries, so that the barrier entry can always be sent.
+	// Raft regards an entry as in flight until the quorum.CommitGate permits its commit,
+	// so the limits exceed all uncommitted entries.
 	maxInflightBytes    = maxMessageBytes
 	maxInflightCount    = 1024
 	maxUncommittedCount = maxInflightCount / 2
@@ -53,11 +55,17 @@ type node struct {
 	status         observable[Status]
 	committedIndex atomic.Uint64
 	// leaderID repeats status.LeaderID, but is set only when it changes.
-	leaderID observable[uint64]
+	leaderID          observable[uint64]
+	requiredWitnesses observable[[]quorum.Witness]
+	// addressByWitness maps an ID to the argument of SetWitnessAddress.
+	addressByWitness sync.Map
 
 	// raft is nil until admission lets the member join.
-	raft        *raft.RawNode
-	admission   admission
+	raft      *raft.RawNode
+	admission admission
+	// isTrusted is defined in package quorum.
+	isTrusted bool
+	// waitReason says why the member has not joined, or why its latest campaign was blocked.
 	waitReason  string
 	incarnation uint64
 	joinIndex   uint64
@@ -78,15 +86,16 @@ type node struct {
 	leadership  *leadership
 	election    earlyElection
 	leaderProbe leaderProbe
-	// campaign is this member's latest candidacy, or nil.
-	campaign *campaign
+	// campaign is nil unless raft is in the candidate state. wonConfig is that of the latest successful one.
+	campaign  *campaign
+	wonConfig quorum.Config
+	// wasCampaignBlocked applies blockedTickDivisor.
+	wasCampaignBlocked bool
+	tickCount          int
+	// lossByWitness is the argument of ResumeCampaign.
+	lossByWitness map[uint64]quorum.Loss
 	// decisiveHandoverRound is the offer that follows the latest one for which this member reached more servers than the leader.
 	decisiveHandoverRound handoverRound
-	// certificate is the latest one that this member has issued.
-	certificate         certificate
-	isCertifying        bool
-	isCertifyingOwnLog  bool
-	witnessWarningLimit rate.Sometimes
 	// receivedSnapshot is the database of the snapshot message that is being stepped.
 	receivedSnapshot *database
 }
@@ -99,7 +108,6 @@ func newNode(config *Config, supervisor *supervisor, writer *logWriter, state me
 		admission: admission{floorsByPeer: map[uint64]memberReport{}}, incarnation: rand.Uint64() | 1,
 		peersByID: map[uint64]*peer{}, state: state, requestedState: state, isVoterDurable: state.IsVoter, lastID: writer.log.index.getLastID(),
 	}
-	n.witnessWarningLimit.Interval = warningInterval
 	for _, id := range config.getMemberIDs() {
 		if id != config.MemberID {
 			n.admission.peerIDs = append(n.admission.peerIDs, id)
@@ -129,27 +137,17 @@ func (n *node) run(ctx context.Context) error {
 		if !n.config.isReplicated() && n.pendingRequestCount > 0 {
 			n.writeLogInline(ctx)
 		}
-		current := n.leadership
-		var gateTicks <-chan time.Time
-		if current != nil {
-			gateTicks = current.gateTicks
-		}
-		var isTickDue, isGateTickDue bool
+		var isTickDue bool
 		select {
 		case event := <-n.events:
 			event()
 		case <-n.wakeup:
 		case <-ticker.C:
 			isTickDue = true
-		case <-gateTicks:
-			isGateTickDue = true
 		case <-ctx.Done():
 		}
 		for range len(n.events) {
 			(<-n.events)()
-		}
-		if isGateTickDue {
-			current.gate.handleTick()
 		}
 		if isTickDue && n.raft != nil {
 			n.handleTick()
@@ -168,7 +166,7 @@ func (n *node) writeLogInline(ctx context.Context) {
 
 // tryJoin starts raft if admission permits it.
 func (n *node) tryJoin() {
-	state, err := n.admission.tryJoin(n.state, n.lastID, n.incarnation)
+	state, err := n.admission.tryJoin(n.state, n.lastID)
 	if err != nil {
 		for _, id := range n.admission.peerIDs {
 			// Such a member is not lost, so the advice to replace it must not appear.
@@ -205,8 +203,15 @@ func (n *node) updateCaughtUp() {
 }
 
 func (n *node) handleTick() {
-	if !n.isRecordingTerm() {
+	n.tickCount++
+	if !n.isRecordingTerm() && (!n.wasCampaignBlocked || n.tickCount%blockedTickDivisor == 0) {
 		n.raft.Tick()
+	}
+	if n.campaign != nil {
+		n.campaign.ageTicks++
+	}
+	if n.leadership != nil && n.tickCount%witnessRefreshTicks == 0 {
+		n.leadership.witnesses.repeatTail()
 	}
 	n.tickEarlyElection()
 	n.tickLeaderProbe()
@@ -229,12 +234,17 @@ func (n *node) isLogStalled() bool {
 // advanceRaft handles raft's output and proposes commit groups until nothing is left to do.
 func (n *node) advanceRaft() {
 	if n.raft != nil {
-		for n.advanceLeadership(); n.raft.HasReady(); n.advanceLeadership() {
+		for n.advanceRole(); n.raft.HasReady(); n.advanceRole() {
 			n.handleReady(n.raft.Ready())
 		}
-		n.advanceCampaign()
 	}
 	n.publishState()
+}
+
+func (n *node) advanceRole() {
+	n.updateTrust()
+	n.advanceCampaign()
+	n.advanceLeadership()
 }
 
 func (n *node) handleReady(ready raft.Ready) {
@@ -249,6 +259,8 @@ func (n *node) handleReady(ready raft.Ready) {
 	}
 	// A report must cover every message that has been sent.
 	n.publishState()
+	n.updateTrust()
+	n.updateCampaign()
 	n.updateLeadership(ready.ReadStates)
 	for _, message := range ready.Messages {
 		switch message.GetTo() {
@@ -259,11 +271,7 @@ func (n *node) handleReady(ready raft.Ready) {
 			n.applier.enqueueEntries(message.Entries)
 			n.deliverResponses(message.Responses)
 		default:
-			if message.GetType() == raftpb.MsgVote {
-				n.holdVoteRequest(message)
-			} else {
-				n.sendMessage(message)
-			}
+			n.sendMessage(message)
 		}
 	}
 }
@@ -321,6 +329,7 @@ func (n *node) onApplied(index uint64) {
 func (n *node) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if response.GetTo() == n.config.MemberID {
+			n.markTrust(response)
 			n.stepMessage(response)
 		} else {
 			n.sendMessage(response)
@@ -330,12 +339,14 @@ func (n *node) deliverResponses(responses []*raftpb.Message) {
 
 // stepMessage passes message to raft, through the rules that are stricter than a majority.
 func (n *node) stepMessage(message *raftpb.Message) {
-	isGated := n.leadership != nil && n.leadership.gate != nil && n.leadership.term == message.GetTerm()
+	isGated := n.leadership != nil && n.leadership.term == message.GetTerm()
 	switch {
 	case message.GetType() == raftpb.MsgAppResp && !message.GetReject() && isGated:
 		n.handleAcknowledgment(message)
-	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject() && message.GetFrom() != n.config.MemberID:
-		n.handleVote(message)
+	case message.GetType() == raftpb.MsgHeartbeatResp && isGated:
+		n.handleHeartbeatResponse(message)
+	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject():
+		n.holdVote(message)
 	case message.GetType() == raftpb.MsgTimeoutNow:
 		n.handleHandoverOffer(message)
 	default:
@@ -350,21 +361,25 @@ func (n *node) stepRaft(message *raftpb.Message) {
 }
 
 func (n *node) publishState() {
+	if n.raft != nil && n.raft.BasicStatus().Lead != raft.None {
+		n.waitReason, n.wasCampaignBlocked, n.lossByWitness = "", false, nil
+	}
 	n.committedIndex.Store(n.state.Commit)
 	n.report.setValue(memberReport{
 		Version: ownVersion, ConnectedPeerIDs: n.listConnectedPeers(),
 		Incarnation: n.incarnation, Term: n.state.Term, Last: n.lastID, LineageID: n.state.LineageID,
 		IsSeed:  n.state.SeedIndex != 0 && n.state.SeedIndex == n.lastID.Index,
-		IsVoter: n.state.IsVoter, IsWaiting: n.raft == nil, Certificate: n.certificate,
-		IsStuck: !n.admission.isCaughtUp && n.leaderlessTicks > 2*electionTicks,
+		IsVoter: n.state.IsVoter, IsStalled: n.isLogStalled(), IsBlocked: n.isBlocked(),
 	})
 	status := Status{MemberID: n.config.MemberID, Role: RoleWaiting, Term: n.state.Term, WaitReason: n.waitReason}
 	if n.raft != nil {
-		status.LeaderID = n.raft.BasicStatus().Lead
+		if status.LeaderID = n.raft.BasicStatus().Lead; status.LeaderID == raft.None {
+			status.BlockedCandidateID = n.findBlockedCandidate()
+		}
 		switch {
 		case status.LeaderID == status.MemberID:
 			status.Role = RoleLeader
-		case n.admission.isCaughtUp && n.isVoterDurable:
+		case n.isTrusted && n.isVoterDurable:
 			status.Role = RoleFollower
 		default:
 			status.Role = RoleCatchingUp
@@ -375,6 +390,9 @@ func (n *node) publishState() {
 	}
 	n.status.setValue(status)
 	if n.leaderID.getValue() != status.LeaderID {
+		if status.LeaderID != raft.None && status.Role != RoleLeader {
+			n.addressByWitness.Clear() // The leader stores each later address.
+		}
 		n.leaderID.setValue(status.LeaderID)
 	}
 }

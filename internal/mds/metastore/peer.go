@@ -16,6 +16,8 @@ import (
 // progress for the peer comes from that incarnation alone.
 type peer struct {
 	report memberReport
+	// firstReportedID was the end of the log of that incarnation at some time after this member had started.
+	firstReportedID entryID
 	// outbox feeds the connection on which report arrived, and is nil while there is none.
 	outbox chan<- *raftpb.Message
 	// cancelSnapshot ends the latest snapshot transfer, or is nil.
@@ -36,25 +38,42 @@ func (n *node) onReport(peerID uint64, report memberReport, outbox chan<- *raftp
 			sender.outbox = nil
 			n.advanceRaft()
 			n.resetProgress(peerID)
+			sender.firstReportedID = report.Last
 		}
+		wasConnected := sender.outbox != nil
 		sender.report, sender.outbox = report, outbox
 		sender.versionErr = nil
-		n.admission.recordReport(peerID, report)
-		if report.Certificate.Incarnation == n.incarnation {
-			n.admission.applyCertificate(peerID, report)
-		}
-		n.certifyIfRequired(sender)
 		if n.raft == nil {
+			n.admission.recordReport(peerID, report)
 			n.tryJoin()
-			n.certifyOwnLog(peerID, report)
 		}
-		n.updateCaughtUp()
+		if n.updateFloors(); !wasConnected {
+			n.retryBlockedElection()
+		}
 	})
+}
+
+// updateFloors gives the admission of a member that has joined the reports of the peers that could be elected.
+func (n *node) updateFloors() {
+	reportsByPeer := map[uint64]memberReport{}
+	for id, other := range n.peersByID {
+		if other.outbox != nil && n.canCommunicate(other) && other.report.IsVoter && !other.report.IsStalled {
+			reportsByPeer[id] = other.report
+		}
+	}
+	if len(reportsByPeer) > 0 && !n.isTrusted {
+		n.admission.replaceFloors(reportsByPeer)
+	}
+	n.updateCaughtUp()
 }
 
 func (n *node) onDisconnect(peerID uint64) {
 	n.postEvent(func() {
-		n.peersByID[peerID].outbox = nil
+		if lost := n.peersByID[peerID]; lost.outbox != nil {
+			lost.outbox = nil
+			n.updateFloors()
+			n.retryBlockedElection()
+		}
 		if n.raft != nil && n.raft.BasicStatus().Lead == peerID && n.raft.ForgetLeader() == nil {
 			n.startEarlyElection()
 		}
@@ -86,8 +105,11 @@ func (n *node) onMessage(incarnation uint64, message *raftpb.Message) {
 // lacks. Removing and adding the voter locally is the only interface for this. It is safe because
 // the intermediate quorum, both other members, is also a quorum of all three.
 func (n *node) resetProgress(peerID uint64) {
-	if n.leadership != nil {
-		n.leadership.gate.getMember(peerID).incarnationIndex = 0
+	if n.leadership != nil && !n.leadership.gate.RecordRestart(peerID, n.config.MemberID, n.leadership.limitIndex) {
+		n.adoptTerm(n.state.Term + 1)
+		n.advanceRaft()
+		n.startEarlyElection()
+	} else if n.leadership != nil {
 		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(peerID)})
 		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(peerID)})
 	}
@@ -130,6 +152,7 @@ func (n *node) sendMessage(message *raftpb.Message) {
 		n.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 	case (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote) && !n.admission.isCaughtUp:
 	case isReachable && len(receiver.outbox) < cap(receiver.outbox):
+		n.markTrust(message)
 		receiver.outbox <- message
 	default:
 		n.raft.ReportUnreachable(message.GetTo())

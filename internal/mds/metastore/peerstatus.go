@@ -46,7 +46,7 @@ func (n *node) getPeerStatuses() map[uint64]PeerStatus {
 				Version:         other.report.Version.String(),
 				IsReachable:     other.outbox != nil && slices.Contains(other.report.ConnectedPeerIDs[:], n.config.MemberID),
 				ReachesAllPeers: !slices.Contains(other.report.ConnectedPeerIDs[:], 0),
-				IsCaughtUp:      progress.State == tracker.StateReplicate && progress.Match >= n.state.Commit && !n.leadership.gate.mayBeExcluded(id),
+				IsCaughtUp:      progress.State == tracker.StateReplicate && progress.Match >= n.state.Commit && n.leadership.gate.GetMember(id).IsTrusted,
 			}
 		}
 	})
@@ -61,4 +61,23 @@ func (n *node) listConnectedPeers() (ids [replicatedMemberCount - 1]uint64) {
 		}
 	}
 	return ids
+}
+
+// IsReachable reports whether id is that of this member, or of one to which it has a link.
+func (s *Store) IsReachable(id uint64) bool { return s.node.isReachable(id) }
+
+func (n *node) isReachable(id uint64) bool {
+	connectedIDs := n.getReport().ConnectedPeerIDs
+	return id == n.config.MemberID || slices.Contains(connectedIDs[:], id)
+}
+
+// GetAbsentMemberID returns a member to which the leader has no link, or 0.
+func (l *Leader) GetAbsentMemberID() uint64 {
+	n := l.witnesses.node
+	for _, id := range n.config.getMemberIDs() {
+		if !n.isReachable(id) {
+			return id
+		}
+	}
+	return 0
 }

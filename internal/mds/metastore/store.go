@@ -15,7 +15,7 @@ type Role string
 const (
 	// RoleWaiting is a member that has not yet compared its disk with the other members.
 	RoleWaiting Role = "waiting"
-	// RoleCatchingUp is a member whose log is behind what the others held when it started.
+	// RoleCatchingUp is a member that holds no commit from after its start yet.
 	RoleCatchingUp Role = "catching-up"
 	// RoleFollower is a full member that is not the leader.
 	RoleFollower Role = "follower"
@@ -29,8 +29,11 @@ const (
 type Status struct {
 	MemberID uint64
 	Role     Role
-	// WaitReason explains RoleWaiting to an operator.
+	// WaitReason explains RoleWaiting, or a blocked campaign, to an operator.
 	WaitReason string
+	// BlockedCandidateID is 0 unless a majority of the members runs, but can elect no leader. It is then
+	// the member with the most up-to-date log, which the operator and the witnesses should reach.
+	BlockedCandidateID uint64
 	// LeaderID is 0 if no leader is known.
 	LeaderID                           uint64
 	Term, CommittedIndex, AppliedIndex uint64

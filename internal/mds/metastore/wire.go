@@ -22,7 +22,7 @@ import (
 //
 // Each message is compressed with Snappy, because the log is most of what a leader sends (journal/forwarders.md).
 const (
-	wireVersion     = 5
+	wireVersion     = 6
 	maxMessageBytes = maxBacklogCost + MaxBatchBytes + maxAppendBytes
 	reportInterval  = 100 * time.Millisecond
 	// linkTimeout limits connection setup and the wait for a report.

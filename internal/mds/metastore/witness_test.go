@@ -2,15 +2,19 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
@@ -19,19 +23,51 @@ type testWitnesses struct {
 	mutex      sync.Mutex
 	recordByID map[uint64]witness.Record
 	downIDs    []uint64
+	// storesOnlyBase makes them data servers of release ca1c134a.
+	storesOnlyBase bool
 }
 
-func (w *testWitnesses) mergeRecord(_ context.Context, target Witness, update witness.Record) (witness.Record, error) {
+func (w *testWitnesses) mergeRecord(_ context.Context, target quorum.Witness, update witness.Record) (witness.Reply, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if slices.Contains(w.downIDs, target.ID) {
-		return witness.Record{}, syscall.ECONNREFUSED
+		return witness.Reply{}, syscall.ECONNREFUSED
 	}
 	if w.recordByID == nil {
 		w.recordByID = map[uint64]witness.Record{}
 	}
-	w.recordByID[target.ID] = update.Merge(w.recordByID[target.ID])
-	return w.recordByID[target.ID], nil
+	if w.storesOnlyBase {
+		update.Tail.Entries = nil
+	}
+	previous := w.recordByID[target.ID]
+	w.recordByID[target.ID], _ = previous.Merge(update)
+	return witness.MakeReply(previous, update), nil
+}
+
+func (w *testWitnesses) getTail(id uint64) witness.Tail {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.recordByID[id].Tail
+}
+
+// setWitnesses gives each witness its own failure domain.
+func setWitnesses(t *testing.T, leader *Leader, ids ...uint64) {
+	set := quorum.Set{DomainCount: 2}
+	for _, id := range ids {
+		set.Witnesses = append(set.Witnesses, quorum.Witness{ID: id, Name: fmt.Sprint("ds", id), FailureDomain: fmt.Sprint(id)})
+	}
+	require.NoError(t, leader.SetWitnesses(newTestContext(t), set, nil))
+}
+
+func startWitnessWait(leader *Leader, endsInOutage bool) <-chan error {
+	result := make(chan error, 1)
+	leader.RunAfterWitnessed(endsInOutage, func(err error) { result <- err })
+	return result
+}
+
+func acknowledgeValue(t *testing.T, leader *Leader, key, value string) {
+	commitValue(t, leader, key, value)
+	require.NoError(t, <-startWitnessWait(leader, false))
 }
 
 func (w *testWitnesses) setDown(ids ...uint64) {
@@ -43,21 +79,11 @@ func (w *testWitnesses) setDown(ids ...uint64) {
 // startWithWitnesses is startAll with the witnesses 1, 2 and 3.
 func (c *testCluster) startWithWitnesses() (uint64, *Leader) {
 	id, leader := c.startAll()
-	require.NoError(c.t, leader.SetWitnesses(newTestContext(c.t), []Witness{{ID: 1}, {ID: 2}, {ID: 3}}))
+	setWitnesses(c.t, leader, 1, 2, 3)
 	// The log frame of this entry records that the witness set is committed.
 	commitValue(c.t, leader, "a", "0")
 	c.waitUntilCaughtUp(leader, testMemberIDs...)
 	return id, leader
-}
-
-func TestEveryWitnessReadIncludesEveryWrite(t *testing.T) {
-	for count := range 10 {
-		set := make(witnessSet, count)
-		require.Greater(t, set.getReadQuorum()+set.getWriteQuorum(), count)
-		if count >= 3 {
-			require.Less(t, max(set.getReadQuorum(), set.getWriteQuorum()), count)
-		}
-	}
 }
 
 func TestTwoCompleteMembersServeAfterAPowerLossUnderLoad(t *testing.T) {
@@ -90,23 +116,24 @@ func TestTwoCompleteMembersServeAfterAPowerLossUnderLoad(t *testing.T) {
 	}
 }
 
-func TestOldDiskFormsNoQuorumWithAnExcludedMember(t *testing.T) {
+func TestOldDiskFormsNoQuorumWithItsFormerWitnesses(t *testing.T) {
 	c := newTestCluster(t, 1)
 	holderID, leader := c.startWithWitnesses()
 	damagedID, laggingID := getOtherIDs(holderID)
-	// The old disk knows only witnesses that never learn of the exclusion.
+	// The old disk knows only witnesses that never learn of the later commits.
 	disk := c.copyDisk(damagedID)
-	require.NoError(t, leader.SetWitnesses(newTestContext(t), []Witness{{ID: 4}, {ID: 5}, {ID: 6}}))
+	setWitnesses(t, leader, 4, 5, 6)
 	c.waitUntilCaughtUp(leader, laggingID)
 	c.witnesses.setDown(4)
 	c.crashMembers(laggingID)
 	commitValue(t, leader, "a", "1")
+	commitValue(t, leader, "b", "1") // The witnesses could replay only this entry.
 	c.crashMembers(holderID, damagedID)
 	c.members[damagedID].disk = disk
 	c.witnesses.setDown(5)
 	c.startMembers(damagedID, laggingID)
 	c.requireNoNewLeader()
-	require.Equal(t, RoleWaiting, c.members[damagedID].store.GetStatus().Role)
+	c.waitUntilBlocked("start the third member", damagedID, laggingID)
 
 	c.startMembers(holderID)
 	_, leader = c.awaitNewLeader()
@@ -117,7 +144,7 @@ func TestTwoMembersCommitOnlyAfterTheWitnessesKnow(t *testing.T) {
 	c := newTestCluster(t, 1)
 	id, leader := c.startWithWitnesses()
 	_, lostID := getOtherIDs(id)
-	waitUntil(t, "the member is not excluded", func() bool {
+	waitUntil(t, "the member has caught up", func() bool {
 		statuses, err := c.members[id].store.GetPeerStatuses(t.Context())
 		return err == nil && statuses[lostID].IsCaughtUp
 	})
@@ -155,19 +182,7 @@ func TestElectionWithoutWitnessesNeedsEveryMember(t *testing.T) {
 	}
 }
 
-func TestCertifiedMemberCannotVoteInAWitnessedTerm(t *testing.T) {
-	const incarnation = 77
-	a := &admission{peerIDs: []uint64{2, 3}, floorsByPeer: map[uint64]memberReport{}}
-	a.recordReport(2, memberReport{Term: 5, Certificate: certificate{Incarnation: incarnation, ElectionTerm: 7}})
-	own := memberState{Identity: identity{MemberID: 1}, Term: 5}
-	_, err := a.tryJoin(own, entryID{}, incarnation+2)
-	require.ErrorContains(t, err, "members [3]", "certificate of another incarnation")
-	state, err := a.tryJoin(own, entryID{}, incarnation)
-	require.NoError(t, err)
-	require.Equal(t, [2]uint64{7, 1}, [2]uint64{state.Term, state.Vote})
-}
-
-func TestIntactMemberServesWithAnExcludedOne(t *testing.T) {
+func TestIntactMemberServesWithALaggingOne(t *testing.T) {
 	for _, survivor := range []string{"leader", "follower", "old follower"} {
 		t.Run(survivor, func(t *testing.T) {
 			c := newTestCluster(t, 1)
@@ -176,8 +191,8 @@ func TestIntactMemberServesWithAnExcludedOne(t *testing.T) {
 			c.crashMembers(laggingID)
 			commitValue(t, leader, "a", "1")
 			disk := c.copyDisk(lostID)
-			// The excluded member never learns of these witnesses.
-			require.NoError(t, leader.SetWitnesses(newTestContext(t), []Witness{{ID: 4}, {ID: 5}, {ID: 6}}))
+			// The lagging member never learns of these witnesses.
+			setWitnesses(t, leader, 4, 5, 6)
 			stop := c.load.startWriters(t, leader)
 			c.load.waitForProgress(t, 100)
 			c.crashMembers(survivorID, lostID)
@@ -200,13 +215,13 @@ func TestIntactMemberServesWithAnExcludedOne(t *testing.T) {
 	}
 }
 
-func TestLeaderCommitsNothingBeyondTheBoundAfterALaterTermIsWitnessed(t *testing.T) {
+func TestTwoMembersCommitNothingAfterALaterTermIsWitnessed(t *testing.T) {
 	c := newTestCluster(t, 1)
 	id, leader := c.startWithWitnesses()
 	_, laggingID := getOtherIDs(id)
 	c.crashMembers(laggingID)
 	commitValue(t, leader, "a", "1")
-	for _, target := range []Witness{{ID: 1}, {ID: 2}} {
+	for _, target := range []quorum.Witness{{ID: 1}, {ID: 2}} {
 		_, err := c.witnesses.mergeRecord(t.Context(), target, witness.Record{ElectionTerm: leader.Term() + 1})
 		require.NoError(t, err)
 	}
@@ -215,19 +230,151 @@ func TestLeaderCommitsNothingBeyondTheBoundAfterALaterTermIsWitnessed(t *testing
 	c.awaitNewLeader()
 }
 
-func TestTwoMembersKeepCommittingWhileTheWitnessesFailInTurn(t *testing.T) {
-	c := newTestCluster(t, 1)
-	id, leader := c.startWithWitnesses()
-	_, lostID := getOtherIDs(id)
-	c.crashMembers(lostID)
-	commitValue(t, leader, "a", "1")
-	c.witnesses.setDown(1)
-	waitUntil(t, "the exclusion has no bound", func() bool {
-		commitValue(t, leader, "a", "2")
-		record, err := c.witnesses.mergeRecord(t.Context(), Witness{ID: 3}, witness.Record{})
-		return err == nil && record.Exclusion.MaxIndex == 0
+// waitUntilBlocked waits until one of the members has a wait reason that contains expected.
+func (c *testCluster) waitUntilBlocked(expected string, ids ...uint64) {
+	waitUntil(c.t, "a member reports: "+expected, func() bool {
+		return slices.ContainsFunc(ids, func(id uint64) bool { return strings.Contains(c.members[id].store.GetStatus().WaitReason, expected) })
 	})
-	commitValue(t, leader, "a", "3")
+}
+
+func TestRestartedMembersElectNobodyInAWitnessedTerm(t *testing.T) {
+	c := newTestCluster(t, 1)
+	_, leader := c.startWithWitnesses()
+	c.crashMembers(testMemberIDs...)
+	usedTerm := leader.Term() + 5
+	_, err := c.witnesses.mergeRecord(t.Context(), quorum.Witness{ID: 1}, witness.Record{ElectionTerm: usedTerm})
+	require.NoError(t, err)
+	c.witnesses.setDown(2)
+	c.startMembers(1, 2)
+	_, leader = c.awaitNewLeader()
+	require.Greater(t, leader.Term(), usedTerm)
+}
+
+func TestOldDiskConfirmsNoReadOfADeposedLeader(t *testing.T) {
+	c := newTestCluster(t, 1)
+	oldID, oldLeader := c.startWithWitnesses()
+	damagedID, holderID := getOtherIDs(oldID)
+	disk := c.copyDisk(damagedID)
+	c.members[oldID].isIsolated.Store(true)
+	resume := c.pauseMember(oldID)
+	_, leader := c.awaitNewLeader()
+	acknowledgeValue(t, leader, "a", "1")
+	c.crashMembers(damagedID, holderID)
 	c.witnesses.setDown(1, 2, 3)
-	commitValue(t, leader, "a", "4")
+	c.members[damagedID].disk = disk
+	c.members[oldID].isIsolated.Store(false)
+	c.startMembers(damagedID)
+	resume()
+	waitUntil(t, "the old disk follows the deposed leader, or that has given up", func() bool {
+		return c.members[damagedID].store.GetStatus().LeaderID == oldID || c.members[oldID].store.GetStatus().Role != RoleLeader
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Error(t, oldLeader.WaitDurable(ctx))
+	confirmation := make(chan error, 1)
+	oldLeader.RunAfterConfirmed(func(err error) { confirmation <- err })
+	time.Sleep(4 * heartbeatTicks * tickInterval)
+	c.witnesses.setDown()
+	require.ErrorIs(t, <-confirmation, ErrNotLeader)
+}
+
+func TestEitherOfTwoDomainsLetsTwoRunningMembersContinue(t *testing.T) {
+	c := newTestCluster(t, 1)
+	id, leader := c.startAll()
+	setWitnesses(t, leader, 1, 2)
+	c.waitUntilCaughtUp(leader, testMemberIDs...)
+	c.witnesses.setDown(1)
+	c.crashMembers(id)
+	_, leader = c.awaitNewLeader()
+	commitValue(t, leader, "a", "1")
+
+	heldWait, interruptedWait := startWitnessWait(leader, false), startWitnessWait(leader, true)
+	leader.SetWitnessOutage(true)
+	require.ErrorIs(t, <-interruptedWait, ErrWitnessOutage)
+	require.Empty(t, heldWait)
+	c.witnesses.setDown()
+	require.NoError(t, <-heldWait)
+}
+
+func TestWitnessesGetAnEntryBeforeAnyMemberHasSyncedIt(t *testing.T) {
+	c := newTestCluster(t, 1)
+	_, leader := c.startWithWitnesses()
+	var openGates []func()
+	for _, id := range testMemberIDs {
+		openGates = append(openGates, c.members[id].syncGate.closeGate(t))
+	}
+	submitValue(leader, "a", "proposed")
+	waitUntil(t, "a witness has the entry", func() bool {
+		return slices.ContainsFunc(c.witnesses.getTail(1).Entries, func(entry witness.Entry) bool { return strings.Contains(string(entry.Data), "proposed") })
+	})
+	disks := c.copyDisks()
+	for _, openGate := range openGates {
+		openGate()
+	}
+	// The crash at that instant must not be taken for a rollback.
+	c.restartWithDisks(disks)
+	_, leader = c.awaitNewLeader()
+	requireValue(t, leader, "a", "proposed")
+}
+
+func (c *testCluster) copyDisks() (disks []*vfs.MemFS) {
+	for _, id := range testMemberIDs {
+		disks = append(disks, c.copyDisk(id))
+	}
+	return disks
+}
+
+func (c *testCluster) restartWithDisks(disks []*vfs.MemFS) {
+	c.crashMembers(testMemberIDs...)
+	for index, id := range testMemberIDs {
+		c.members[id].disk = disks[index]
+	}
+	c.startMembers(testMemberIDs...)
+}
+
+func TestRollbackOfAllMembersBeyondTheTailStopsOne(t *testing.T) {
+	for name, values := range map[string][]string{
+		"two entries": {"1", "2"}, "entry beyond the limit": {strings.Repeat("1", witness.MaxTailBytes)}, "earlier release": {"1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			c.witnesses.storesOnlyBase = name == "earlier release"
+			_, leader := c.startWithWitnesses()
+			disks := c.copyDisks()
+			for _, value := range values {
+				acknowledgeValue(t, leader, "a", value)
+			}
+			c.restartWithDisks(disks)
+			waitUntil(t, "a member refuses to serve", func() bool {
+				return slices.ContainsFunc(testMemberIDs, func(id uint64) bool { return errors.Is(c.members[id].store.Err(), ErrOutdated) })
+			})
+			c.requireNoNewLeader()
+		})
+	}
+}
+
+func TestStartWaitsForWitnessesUnlessTheyAreLost(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("lost ", isLost), func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			c.startWithWitnesses()
+			c.witnesses.setDown(1, 2)
+			c.crashMembers(testMemberIDs...)
+			c.startMembers(testMemberIDs...)
+			c.waitUntilBlocked("[ds1, ds2] do not answer; start them, or declare them dead", testMemberIDs...)
+			c.requireNoNewLeader()
+			if isLost {
+				var candidateID uint64
+				waitUntil(t, "a candidate is named", func() bool {
+					candidateID = c.members[1].store.GetStatus().BlockedCandidateID
+					return candidateID != 0
+				})
+				c.members[candidateID].store.ResumeCampaign(map[uint64]quorum.Loss{1: quorum.DeclaredDead, 2: quorum.Erased})
+			} else {
+				c.witnesses.setDown(1)
+			}
+			_, leader := c.awaitNewLeader()
+			requireValue(t, leader, "a", "0")
+		})
+	}
 }

@@ -143,8 +143,8 @@ func (c *compound) finishRequest(durabilityErr error) {
 		c.sessions.EndRequest(&c.request, reply)
 	}
 	// This wait lasts while no data server is up, so it keeps no lease alive.
-	if c.isReplyHeld && c.logWitnesses != nil {
-		c.logWitnesses.RunWhenAcknowledgeableOrBlocked(durabilityErr, c.sendHeldReply)
+	if c.isReplyHeld && c.logWitnesses != nil && durabilityErr == nil {
+		c.logWitnesses.RunAfterWitnessed(true, c.sendHeldReply)
 	} else {
 		c.sendReply(durabilityErr)
 	}

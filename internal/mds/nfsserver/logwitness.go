@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -15,8 +15,7 @@ import (
 type LogWitnesses interface {
 	AcceptsChanges() bool
 	HasSpareDomain() bool
-	RunWhenAcknowledgeable(commitErr error, run func(error))
-	RunWhenAcknowledgeableOrBlocked(commitErr error, run func(error))
+	RunAfterWitnessed(endsInOutage bool, run func(error))
 }
 
 // isAcknowledgedChange reports whether the success of an operation may have to survive a rollback, or make the
@@ -91,12 +90,12 @@ func (c *compound) holdReplyOfRetry() {
 // still in progress (RFC 8881 section 2.10.6.2). Linux would only repeat it every 15 s, so its reply stays held instead.
 func (c *compound) sendHeldReply(err error) {
 	switch {
-	case !errors.Is(err, serverregistry.ErrNoQuorum):
+	case !errors.Is(err, metastore.ErrWitnessOutage):
 		c.sendReply(err)
 	case c.replayed != nil && c.replayed.isFromLinux:
 		go c.holdLinuxReplay()
 	case c.profile.Has(clientstate.RetriesIndefinitely):
-		c.logWitnesses.RunWhenAcknowledgeable(nil, c.sendReply)
+		c.logWitnesses.RunAfterWitnessed(false, c.sendReply)
 	default:
 		c.sessions.RecordReplyDelay(c.client)
 		c.reply.ReplaceResults(c.decoder.Tag, nfs4.OpSequence, nfs4.ErrDelay)
@@ -107,7 +106,7 @@ func (c *compound) sendHeldReply(err error) {
 // holdLinuxReplay keeps the grace of a host for as long as it stays connected, because it reclaims only after this reply.
 func (c *compound) holdLinuxReplay() {
 	result := make(chan error, 1)
-	c.logWitnesses.RunWhenAcknowledgeable(nil, func(err error) { result <- err })
+	c.logWitnesses.RunAfterWitnessed(false, func(err error) { result <- err })
 	for len(result) == 0 && !c.connection.IsClosed() {
 		c.sessions.RecordReplyDelay(c.client)
 		time.Sleep(session.TickInterval)

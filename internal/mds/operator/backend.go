@@ -93,11 +93,11 @@ func (b *Backend) SetServerState(ctx context.Context, serverName string, state a
 		return err
 	}
 	err := b.Registry.SetPolicy(serverName, policyByState[state])
-	b.Registry.AwaitLogWitnesses(ctx)
-	if err = b.finishCall(ctx, err); err == nil && state == admin.ServerDead {
-		b.Registry.SavePositionOnServer(ctx, serverName)
+	if errors.Is(err, serverregistry.ErrServerOnline) {
+		return fmt.Errorf("%w: %w", admin.ErrBadRequest, err)
 	}
-	return err
+	b.Registry.AwaitWitnessSelection(ctx)
+	return b.finishCall(ctx, err)
 }
 
 // AcceptUnsavedWrites implements admin.Backend.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/release"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 )
 
 // GetStatus implements admin.Backend.
@@ -32,7 +35,6 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	status := admin.Status{
 		DataServers: dataServers,
 		MDSAddress:  b.NFSAddress, LeaderID: b.MemberID, Term: b.Leader.Term(), IsUnconfirmed: !b.Registry.IsConfirmed(),
-		LacksLogWitnesses: !b.Registry.AcceptsChanges(),
 		Grace: admin.GraceStatus{
 			IsActive:       sessions.IsGraceActive || hasUndecidedIntents,
 			RemainingMS:    sessions.GraceRemaining.Milliseconds(),
@@ -75,15 +77,40 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	var membersErr error
 	status.Members, membersErr = b.listMembers(ctx)
 	status.CapacityBytes, status.FreeBytes = b.Registry.GetSpace()
+	b.Registry.AwaitWitnessSelection(ctx)
+	b.addWitnesses(&status)
 	status.Health = status.AssessHealth()
-	b.Registry.AwaitLogWitnesses(ctx)
 	return status, b.finishCall(ctx, errors.Join(serversErr, membersErr))
+}
+
+func (b *Backend) addWitnesses(status *admin.Status) {
+	set, isOnline := b.Registry.GetWitnesses(), b.Registry.GetOnlineWitnesses()
+	status.LacksLogWitnesses, status.WitnessDomainCount = !b.Registry.AcceptsChanges() && !set.IsWriteQuorum(isOnline), set.DomainCount
+	for _, member := range set.Witnesses {
+		status.Witnesses = append(status.Witnesses, describeWitness(member, true, isOnline(member.ID)))
+	}
+	for _, view := range b.Registry.ListDedicatedWitnesses() {
+		if spare := view.DescribeWitness(); !set.Contains(spare.ID) && !view.IsReplaced && view.Policy != serverregistry.PolicyDead {
+			status.Witnesses = append(status.Witnesses, describeWitness(spare, false, isOnline(spare.ID)))
+		}
+	}
+}
+
+func describeWitness(member quorum.Witness, isSelected, isOnline bool) admin.Witness {
+	return admin.Witness{
+		Name: cmp.Or(member.Name, member.Address), Store: object.StoreID(member.ID), FailureDomain: member.FailureDomain, ControlAddress: member.Address,
+		IsOnline: isOnline, IsDedicated: member.IsDedicated, IsSelected: isSelected,
+	}
 }
 
 func (b *Backend) listDataServers() (servers []admin.DataServer, err error) {
 	for _, view := range b.Registry.ListViews() {
 		if view.Boot == 0 || view.IsReplaced {
 			continue
+		}
+		if b.Registry.AwaitsConfirmation(view.Store) {
+			view = new(*view)
+			view.State = recovery.ServerUp
 		}
 		server := describeServer(view)
 		if view.IsEvacuated() {

@@ -6,8 +6,6 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -41,9 +39,7 @@ func (b *Backend) FindUnreadableFile(ctx context.Context, scan admin.StopScan) (
 
 // HasWitnessQuorum implements admin.Backend.
 func (b *Backend) HasWitnessQuorum(ctx context.Context, stopped []object.StoreID) (bool, error) {
-	hasQuorum, err := b.Leader.HasWitnessQuorum(func(witness metastore.Witness) bool {
-		store := object.StoreID(witness.ID)
-		return !slices.Contains(stopped, store) && b.Registry.GetView(store).State == recovery.ServerUp
-	})
-	return hasQuorum, b.finishCall(ctx, err)
+	isOnline := b.Registry.GetOnlineWitnesses()
+	hasQuorum := b.Registry.GetWitnesses().IsCommitQuorum(func(id uint64) bool { return isOnline(id) && !slices.Contains(stopped, object.StoreID(id)) })
+	return hasQuorum, b.finishCall(ctx, nil)
 }

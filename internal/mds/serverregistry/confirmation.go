@@ -7,15 +7,52 @@ import (
 	"sync"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
-// Only a data server that has seen a later log position can reveal outdated metadata, so one that has been
-// down proves nothing. Until enough of them have confirmed the metadata, a term serves no client and admits
-// no server, because an admission would store the position of a history that is about to be refused.
+// The election has checked the log against its witnesses. But metadata that is empty, restored or of an earlier release names
+// none, and their disks can be old too. So each data server also stores a log position, and a start from disk tries them all.
+// Until then a term serves no client and admits no server, which would store the position of a history that is about to be refused.
+
+// confirmationRole says whether metadata without witnesses needs the confirmation of a store.
+// The values are those of the log witnesses of release ca1c134a, whose other roles are required too.
+type confirmationRole uint32
+
+const (
+	roleRequired confirmationRole = 0
+	roleExcluded confirmationRole = 1
+	// roleOptional had entered maintenance.
+	roleOptional confirmationRole = 4
+	// roleUnknown is that of a still earlier record, until it is loaded.
+	roleUnknown confirmationRole = 5
+)
+
+func (r *serverRecord) isExpectedBack() bool {
+	return r.Boot != 0 && getLoss(r.Policy, r.IsReplaced) == quorum.NotLost
+}
+
+func (r *serverRecord) mustConfirm() bool {
+	return r.isExpectedBack() && r.Role != roleExcluded && r.Role != roleOptional
+}
+
+// resolveRole replaces roleUnknown. A store without mirrors may have been stopped long ago.
+func (r *serverRecord) resolveRole(leader *metastore.Leader) error {
+	if r.Role != roleUnknown {
+		return nil
+	}
+	r.Role = roleExcluded
+	return records.ScanKeys(leader, records.MakeKey(records.PrefixStoreMirror, uint64(r.Store)), nil, func(_, _ []byte) bool {
+		r.Role = roleRequired
+		return false
+	})
+}
 
 // announcementPeriod is the time in which every running data server announces itself to a new leader.
 const announcementPeriod = time.Second
@@ -38,51 +75,34 @@ type confirmationVote struct {
 // domainSet is a set of failure domains.
 type domainSet map[string]bool
 
-// hasConfirmationQuorum requires an answer from every quorum of log witnesses. It ignores the servers that can never confirm.
-// A witness's disk may have been rolled back with the metadata, so every server that may have become one must have been tried.
-func hasConfirmationQuorum(votes []confirmationVote) bool {
+// hasConfirmationQuorum requires an attempt to reach each server that the election has not tried. Without
+// witnesses it requires the answers of all but one failure domain, because each change had reached two.
+func hasConfirmationQuorum(votes []confirmationVote, witnesses quorum.Set) bool {
 	contactedNames := map[string]bool{}
 	for _, vote := range votes {
 		if vote.contact != nil {
 			contactedNames[vote.contact.name] = true
 		}
 	}
-	witnesses, missing := domainSet{}, domainSet{}
-	var allCounts, missingCounts witnessCounts
-	optionalSizes := domainSizes{}
-	// A joining or leaving server can become a witness, which ends requiresServerPair, before any server stores a later entry.
-	areAllOptional := true
+	required, missing, isOptionalMissing := domainSet{}, domainSet{}, false
 	for _, vote := range votes {
-		record, hasConfirmed := &vote.record, vote.contact != nil
-		if !hasConfirmed && vote.isConnecting && record.isExpectedBack() {
+		record, hasAnswered := &vote.record, vote.contact != nil
+		wasTried := hasAnswered || !vote.isConnecting || !witnesses.IsProvisional() && witnesses.Contains(uint64(record.Store))
+		if !wasTried && record.isExpectedBack() {
 			return false
 		}
-		role := record.getWitnessRole()
-		areAllOptional = areAllOptional && (role == roleOptional || role == roleExcluded)
-		if role == roleExcluded || hasConfirmed && vote.contact.hasOldDisk || !hasConfirmed && contactedNames[record.Name] {
-			continue
-		}
-		if role == roleWitness {
-			witnesses[record.FailureDomain] = true
-		}
-		if role == roleWitness || role == roleOptional {
-			allCounts.addServer(role)
-		}
-		if role == roleOptional {
-			optionalSizes[record.FailureDomain]++
-		}
-		if !hasConfirmed {
-			missingCounts.addServer(role)
-		}
-		if !hasConfirmed && role != roleOptional {
-			missing[record.FailureDomain] = true
+		isOptionalMissing = isOptionalMissing || record.Role == roleOptional && record.isExpectedBack() && !contactedNames[record.Name]
+		canConfirm := hasAnswered && !vote.contact.hasOldDisk || !contactedNames[record.Name]
+		if record.mustConfirm() && canConfirm {
+			if required[record.FailureDomain] = true; !hasAnswered {
+				missing[record.FailureDomain] = true
+			}
 		}
 	}
-	if len(witnesses) < quorumDomainCount && allCounts.optional > 0 {
-		return !missingCounts.isQuorumOf(allCounts) ||
-			areAllOptional && missingCounts == witnessCounts{optional: 1} && optionalSizes.hasTwoPairs()
+	if !witnesses.IsProvisional() || len(required) == 0 {
+		return !witnesses.IsProvisional() || !isOptionalMissing // With all in maintenance, any one could take a change.
 	}
-	return len(missing) == 0 || len(missing) < min(len(witnesses), quorumDomainCount)
+	return len(missing) == 0 || len(missing) == 1 && len(required) > 1
 }
 
 // confirmation holds the state of a term's confirmation.
@@ -104,6 +124,11 @@ func (r *Registry) IsConfirmed() bool {
 	default:
 		return false
 	}
+}
+
+// AwaitsConfirmation reports whether store is connected, and will be admitted once the metadata is confirmed.
+func (r *Registry) AwaitsConfirmation(store object.StoreID) bool {
+	return !r.IsConfirmed() && r.findServer(store).contact.Load() != nil
 }
 
 // runConfirmation repeats the check, because time and the operator's policies change its result.
@@ -135,7 +160,7 @@ func (r *Registry) checkConfirmation() {
 		position := vote.record.History
 		return position.Term > r.history.restoreTerm && position.Index > r.config.Leader.GetJoinIndex()
 	})
-	if !mayBeEmptyDisk && (continuesConfirmedTerm || hasConfirmationQuorum(votes)) {
+	if !mayBeEmptyDisk && (continuesConfirmedTerm || hasConfirmationQuorum(votes, r.GetWitnesses())) {
 		close(r.confirmation.done)
 		r.notifyChange()
 	}
@@ -164,6 +189,7 @@ func (s *server) confirmMetadata(ctx context.Context, client *control.Client, id
 	case <-r.confirmation.done:
 		return nil
 	case <-client.Done():
+		s.contact.Store(nil)
 		return rpc.ErrClosed
 	case <-ctx.Done():
 		return ctx.Err()
@@ -188,7 +214,7 @@ func (r *Registry) checkCluster(identity control.Identity) error {
 	foreign[identity.Name] = true
 	admitted := slices.DeleteFunc(r.ListViews(), func(view *View) bool { return view.Boot == 0 })
 	if len(r.listAdmittedDomains()) < recovery.MinimumMirrorCount || len(foreign) > len(admitted) {
-		r.config.Fail(fmt.Errorf("%w: %w", ErrOutdatedMetadata, err))
+		r.config.Fail(fmt.Errorf("%w: %w", metastore.ErrOutdated, err))
 	}
 	return err
 }

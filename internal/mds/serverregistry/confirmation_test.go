@@ -10,10 +10,12 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
+func TestMetadataWithoutWitnessesNeedsAllButOneDomain(t *testing.T) {
+	isConfirmed := func(votes []confirmationVote) bool { return hasConfirmationQuorum(votes, quorum.Set{}) }
 	// makeVotes has a server for each state, in the domain with the same index. Upper case means that it has answered.
 	// The states are r for a witness, l for excluded, m for optional, j for joining, v for leaving,
 	// d for declared dead, o for an old disk and n for a new store.
@@ -22,13 +24,13 @@ func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 			record := serverRecord{Name: fmt.Sprint(index), FailureDomain: domains[index:][:1], Boot: 1}
 			switch state {
 			case 'l', 'L':
-				record.WitnessRole = roleExcluded
+				record.Role = roleExcluded
 			case 'm', 'M':
-				record.WitnessRole = roleOptional
+				record.Role = roleOptional
 			case 'j':
-				record.WitnessRole = roleJoining
+				record.Role = 2
 			case 'v', 'V':
-				record.WitnessRole = roleLeaving
+				record.Role = 3
 			case 'd':
 				record.Policy = PolicyDead
 			case 'N':
@@ -46,39 +48,39 @@ func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 		"": true, "N": true, "r": false, "Rr": true, "rL": false, "dL": true, "rO": false, "rN": false, "Rrr": false, "RRr": true,
 		"rrL": false, "Rll": true, "rLL": false, "Rdd": true, "RRrr": false, "Rrrr": false, "RRrl": true, "RRrj": false, "RRj": true,
 	} {
-		require.Equal(t, expected, hasConfirmationQuorum(makeVotes(states, "abcd")), states)
+		require.Equal(t, expected, isConfirmed(makeVotes(states, "abcd")), states)
 	}
-	require.True(t, hasConfirmationQuorum(makeVotes("Rrrr", "abbb")), "one host of two is lost")
-	require.False(t, hasConfirmationQuorum(makeVotes("RRrr", "aabc")), "one host of three has answered")
-	require.False(t, hasConfirmationQuorum(makeVotes("Rrrr", "aabb")), "one disk of four has answered")
-	require.False(t, hasConfirmationQuorum(makeVotes("RrRr", "aabb")), "each host has lost one disk of two")
+	require.True(t, isConfirmed(makeVotes("Rrrr", "abbb")), "one host of two is lost")
+	require.False(t, isConfirmed(makeVotes("RRrr", "aabc")), "one host of three has answered")
+	require.False(t, isConfirmed(makeVotes("Rrrr", "aabb")), "one disk of four has answered")
+	require.False(t, isConfirmed(makeVotes("RrRr", "aabb")), "each host has lost one disk of two")
 
 	for states, expected := range map[string]bool{
-		"mmRR": true, "MMRr": true, "MmRr": false, "MMrr": false, "MMr": false, "mmR": true, "MMM": true, "MMm": false,
-		"MMMm": true, "MmMm": false, "MMmm": false, "MMMj": false, "MMOm": false,
-		"VMMM": true, "VmMM": false, "VMVm": false, "vMMM": false, "VvMM": false, "VmMm": false, "VMm": false, "VOMm": false,
+		"mmRR": true, "MmRr": false, "MMrr": false, "MMr": false, "mmR": true, "MMM": true, "MMm": false, "MmMm": false, "MMmm": false,
+		"MMMj": false, "MMOm": false, "VMMM": true, "vMMM": false, "VvMM": false,
 	} {
-		require.Equal(t, expected, hasConfirmationQuorum(makeVotes(states, "aabb")), states)
+		require.Equal(t, expected, isConfirmed(makeVotes(states, "aabb")), states)
 	}
-	require.False(t, hasConfirmationQuorum(makeVotes("VMmMM", "aaabb")), "a leaving server beside two pairs")
 
 	untried := makeVotes("RRr", "abc")
 	untried[2].isConnecting = true
-	require.False(t, hasConfirmationQuorum(untried), "a witness may still answer")
+	require.False(t, isConfirmed(untried), "a witness may still answer")
+	require.False(t, hasConfirmationQuorum(untried, quorum.Set{DomainCount: 2}), "a server beside the witnesses may still answer")
+	require.True(t, hasConfirmationQuorum(makeVotes("Rrrr", "abcd"), quorum.Set{DomainCount: 2}), "the election has had its quorum")
 
 	replaced := makeVotes("rLN", "aba")
 	replaced[2].contact.name = replaced[0].record.Name
-	require.True(t, hasConfirmationQuorum(replaced), "the witness has a new disk")
+	require.True(t, isConfirmed(replaced), "the witness has a new disk")
 }
 
-func TestServersThatRestoreHasSkippedAreNoLogWitnesses(t *testing.T) {
+func TestServersThatRestoreHasSkippedNeedNotConfirm(t *testing.T) {
 	records := []serverRecord{{History: control.HistoryPosition{Term: 9}}, {}}
 	excludeSkippedServers(records, 9)
-	require.Equal(t, roleWitness, records[0].WitnessRole)
-	require.Equal(t, roleExcluded, records[1].WitnessRole)
+	require.Equal(t, roleRequired, records[0].Role)
+	require.Equal(t, roleExcluded, records[1].Role)
 }
 
-func TestOnlyServersWithMirrorsAreLogWitnessesAfterAnUpgrade(t *testing.T) {
+func TestOnlyServersWithMirrorsMustConfirmAfterAnUpgrade(t *testing.T) {
 	leader := metastoretest.NewLeader(t)
 	var batch metastore.Batch
 	for _, record := range []serverRecord{{Store: 1}, {Store: 2}} {
@@ -91,7 +93,7 @@ func TestOnlyServersWithMirrorsAreLogWitnessesAfterAnUpgrade(t *testing.T) {
 	leader.Submit(&batch)
 	loaded, err := loadServerRecords(leader)
 	require.NoError(t, err)
-	require.Equal(t, []witnessRole{roleWitness, roleExcluded}, []witnessRole{loaded[0].WitnessRole, loaded[1].WitnessRole})
+	require.Equal(t, []confirmationRole{roleRequired, roleExcluded}, []confirmationRole{loaded[0].Role, loaded[1].Role})
 }
 
 func TestMetadataWithFewerServersThanAnotherClusterStops(t *testing.T) {
@@ -106,5 +108,5 @@ func TestMetadataWithFewerServersThanAnotherClusterStops(t *testing.T) {
 		require.NoError(t, failure)
 		require.Error(t, registry.checkCluster(control.Identity{ClusterID: 2, Name: name, FailureDomain: name}))
 	}
-	require.ErrorIs(t, failure, ErrOutdatedMetadata)
+	require.ErrorIs(t, failure, metastore.ErrOutdated)
 }

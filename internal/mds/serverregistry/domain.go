@@ -19,8 +19,7 @@ func (d *domainSpellings) getSpelling(domain string) string {
 // setFailureDomain precedes the record of a new run.
 func (r *serverRecord) setFailureDomain(domain string) {
 	if r.Boot != 0 && r.FailureDomain != domain {
-		// An old prefix of the log counts the server in its former domain, so it must join again.
-		r.NeedsDomainScan, r.WitnessRole = true, roleExcluded
+		r.NeedsDomainScan = true
 	}
 	r.FailureDomain = domain
 }

@@ -2,7 +2,6 @@ package serverregistry
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -17,10 +16,6 @@ import (
 
 // positionInterval is about the longest rollback of unacknowledged changes that running data servers do not reveal.
 const positionInterval = 10 * time.Millisecond
-
-// ErrOutdatedMetadata means that a data server has seen metadata that this
-// metadata server lacks, because its directory is old, empty or the wrong one.
-var ErrOutdatedMetadata = errors.New("the metadata is older than the data servers; refusing to serve")
 
 // clusterRecord is the identity of the cluster.
 type clusterRecord struct {
@@ -105,7 +100,7 @@ func (h *history) contains(position control.HistoryPosition) bool {
 	return false
 }
 
-// checkPosition returns ErrOutdatedMetadata if the log lacks the server's position.
+// checkPosition returns metastore.ErrOutdated if the log lacks the server's position.
 func (h *history) checkPosition(ctx context.Context, identity control.Identity) error {
 	if h.contains(identity.History) {
 		return nil
@@ -115,7 +110,7 @@ func (h *history) checkPosition(ctx context.Context, identity control.Identity) 
 		return err
 	}
 	return fmt.Errorf("%w: data server %q has seen log index %d of term %d, which this directory lacks",
-		ErrOutdatedMetadata, identity.Name, identity.History.Index, identity.History.Term)
+		metastore.ErrOutdated, identity.Name, identity.History.Index, identity.History.Term)
 }
 
 func (r *Registry) makeProbe(header control.Header) control.ProbeRequest {

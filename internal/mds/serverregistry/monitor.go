@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
@@ -133,7 +134,7 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 		return err
 	}
 	if err := r.history.checkPosition(ctx, identity); err != nil {
-		if errors.Is(err, ErrOutdatedMetadata) {
+		if errors.Is(err, metastore.ErrOutdated) {
 			r.config.Fail(err)
 		}
 		return err

@@ -17,10 +17,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 )
 
 // MaxServerCount limits the stores that a cluster has ever had.
@@ -54,10 +57,10 @@ type Registry struct {
 	history *history
 
 	confirmation confirmation
-	// quorumWaiters need a quorum of log witnesses. heldReplies do too, but fail while AcceptsChanges is false.
-	quorumWaiters, heldReplies witnessQueue
-	// waiterAdded receives a signal when either stops being empty.
-	waiterAdded chan struct{}
+	dedicated    dedicatedWitnesses
+	// isWitnessOutage is the negation of AcceptsChanges, which every change calls.
+	isWitnessOutage     atomic.Bool
+	witnessWarningLimit rate.Sometimes
 	// termConfirmationTime is the latest time at which no later term is known to have existed, or nil.
 	termConfirmationTime atomic.Pointer[time.Time]
 
@@ -92,7 +95,7 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 		return nil, err
 	}
 	excludeSkippedServers(records, history.restoreTerm)
-	r := &Registry{config: config, ctx: ctx, history: history, waiterAdded: make(chan struct{}, 1)}
+	r := &Registry{config: config, ctx: ctx, history: history, witnessWarningLimit: rate.Sometimes{Interval: time.Minute}}
 	r.confirmation = confirmation{startTime: time.Now(), done: make(chan struct{}), foreignNames: map[uint64]map[string]bool{}}
 	r.servers.Store(&serverSet{byStore: map[object.StoreID]*server{}})
 	r.changed.Store(new(make(chan struct{})))
@@ -106,12 +109,17 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 		r.addServer(record)
 	}
 	r.confirmation.mutex.Unlock()
+	for _, member := range config.Leader.GetWitnessConfig().Current.Witnesses {
+		if member.IsDedicated {
+			r.addDedicatedWitness(member)
+		}
+	}
 	r.tasks.Go(r.runConfirmation)
 	r.tasks.Go(r.updateStatistics)
 	r.tasks.Go(r.runTermConfirmations)
 	r.tasks.Go(r.reportPositions)
-	r.tasks.Go(r.savePositions)
-	r.tasks.Go(r.maintainLogWitnesses)
+	r.tasks.Go(func() { r.runAfterChanges(r.publishWitnessStates) })
+	r.tasks.Go(func() { r.runAfterChanges(r.replaceWitnesses) })
 	return r, nil
 }
 
@@ -138,6 +146,10 @@ func (r *Registry) findServer(store object.StoreID) *server { return r.servers.L
 
 // Announce registers a new store, or notes that a known one waits for admission.
 func (r *Registry) Announce(identity control.Identity) error {
+	if identity.IsDedicatedWitness() {
+		r.addDedicatedWitness(quorum.Witness{ID: uint64(identity.Store), Name: identity.Name, Address: identity.ControlAddress, FailureDomain: identity.FailureDomain})
+		return nil
+	}
 	if _, err := netip.ParseAddrPort(identity.NFSAddress); err != nil {
 		return fmt.Errorf("data server %q: NFS address %q is not IP:port: %w", identity.Name, identity.NFSAddress, err)
 	}
@@ -155,7 +167,7 @@ func (r *Registry) Announce(identity control.Identity) error {
 		return fmt.Errorf("data server %q: the cluster already has %d stores", identity.Name, MaxServerCount)
 	}
 	if r.ctx.Err() == nil {
-		r.addServer(serverRecord{Store: identity.Store, Name: identity.Name, ControlAddress: identity.ControlAddress, WitnessRole: roleExcluded})
+		r.addServer(serverRecord{Store: identity.Store, Name: identity.Name, ControlAddress: identity.ControlAddress})
 	}
 	return nil
 }
@@ -203,26 +215,36 @@ func (r *Registry) ListViews() []*View {
 	for _, s := range r.servers.Load().list {
 		views = append(views, s.view.Load())
 	}
+	sortViews(views)
+	return views
+}
+
+func sortViews(views []*View) {
 	slices.SortFunc(views, func(a, b *View) int {
 		if len(a.Name) != len(b.Name) {
 			return len(a.Name) - len(b.Name)
 		}
 		return strings.Compare(a.Name, b.Name)
 	})
-	return views
 }
 
 // SetPolicy sets the operator's policy for every store of the named server.
 func (r *Registry) SetPolicy(name string, policy Policy) error {
-	err := fmt.Errorf("%w %q", ErrUnknownServer, name)
+	err := ErrUnknownServer
+	if policy == PolicyDead {
+		err = r.removeDedicatedWitness(name)
+	}
 	for _, s := range r.servers.Load().list {
 		if s.view.Load().Name == name {
 			s.updateRecord(func(record *serverRecord) { record.Policy = policy })
 			err = nil
 		}
 	}
-	r.notifyChange() // Maintenance changes no recovery.Server, but can change the log witnesses.
-	return err
+	r.notifyChange() // Maintenance changes no recovery.Server, but can change the witnesses.
+	if err != nil {
+		return fmt.Errorf("%w %q", err, name)
+	}
+	return nil
 }
 
 // RemoveServer stops probing and listing a store that holds no mirror, until it

@@ -3,6 +3,7 @@ package serverregistry
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
@@ -60,7 +61,7 @@ func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, s
 	record.Store, record.Name, record.FailureDomain = identity.Store, identity.Name, identity.FailureDomain
 	record.NFSAddress, record.ControlAddress = identity.NFSAddress, identity.ControlAddress
 	record.Boot, record.Sequence, record.IsReplaced = identity.Boot, sequence, false
-	record.History, record.WitnessRole = control.HistoryPosition{Term: term}, roleWitness
+	record.History, record.Role = control.HistoryPosition{Term: term}, roleRequired
 	// The server may have had other runs and flushes since the backup.
 	record.HasUnrecordedFlushes = true
 	record.UnconfirmedBoot, record.EarlierRuns = cmp.Or(record.PreviousBoot, unknownBoot), earlierRuns{}
@@ -79,4 +80,18 @@ func RecordRestore(leader *metastore.Leader, term uint64) {
 	var batch metastore.Batch
 	records.SetValue(&batch, restoreKey, codeTerm(&term))
 	leader.Submit(&batch)
+}
+
+// excludeSkippedServers excludes the servers that the restore of restoreTerm has not admitted.
+// The records of a program that stored no positions do not tell them apart.
+func excludeSkippedServers(records []serverRecord, restoreTerm uint64) {
+	isAdmitted := func(record serverRecord) bool { return record.History.Term >= restoreTerm }
+	if !slices.ContainsFunc(records, isAdmitted) {
+		return
+	}
+	for index := range records {
+		if !isAdmitted(records[index]) {
+			records[index].Role = roleExcluded
+		}
+	}
 }

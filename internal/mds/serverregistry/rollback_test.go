@@ -13,10 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
 // fakeDataServer persists each position at once. A test replaces its identity as a snapshot would.
@@ -24,7 +26,7 @@ type fakeDataServer struct {
 	control.Service
 	mutex    sync.Mutex
 	identity control.Identity
-	// diskMutex and isDiskFailing affect only SavePosition.
+	// diskMutex and isDiskFailing affect only MergeWitnessRecord.
 	diskMutex     sync.Mutex
 	isDiskFailing atomic.Bool
 }
@@ -59,13 +61,13 @@ func (f *fakeDataServer) Probe(_ context.Context, request control.ProbeRequest) 
 	return control.ProbeReply{Sequence: identity.Sequence, History: identity.History}, nil
 }
 
-func (f *fakeDataServer) SavePosition(ctx context.Context, request control.PositionRequest) error {
+func (f *fakeDataServer) MergeWitnessRecord(_ context.Context, request control.WitnessRequest) (witness.Reply, error) {
 	f.diskMutex.Lock()
 	defer f.diskMutex.Unlock()
 	if f.isDiskFailing.Load() {
-		return control.ErrNoSpace
+		return witness.Reply{}, control.ErrNoSpace
 	}
-	return f.Admit(ctx, control.AdmitRequest{Boot: request.Header.Boot, History: request.History})
+	return witness.MakeReply(witness.Record{}, request.Record), nil
 }
 
 func (f *fakeDataServer) EndRun(control.Header) error {
@@ -93,8 +95,9 @@ var testKey = clusterkey.Generate()
 
 // startFakeDataServer returns a registry that has admitted run 1 of the server at sequence number 100.
 func startFakeDataServer(t *testing.T) (*Registry, *fakeDataServer) {
+	_, leader := metastoretest.OpenLeaderWithConfig(t, metastore.Config{Directory: t.TempDir(), CallWitness: NewWitnessCall(t.Context(), testKey.ClientTLSConfig())})
 	registry, err := Start(t.Context(), Config{
-		Leader: metastoretest.NewLeader(t), TLS: testKey.ClientTLSConfig(), DeadTimeout: time.Hour, Logger: slog.New(slog.DiscardHandler),
+		Leader: leader, TLS: testKey.ClientTLSConfig(), DeadTimeout: time.Hour, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	t.Cleanup(registry.Wait)

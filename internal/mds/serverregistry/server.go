@@ -55,9 +55,8 @@ type serverRecord struct {
 	// OfflineDuration is about how long all leaders together have found the server unreachable, up to just above Config.DeadTimeout.
 	OfflineDuration time.Duration
 	// History is the latest log position that the store is known to have persisted. See rollback.go.
-	History control.HistoryPosition
-	// WitnessRole is the part of the store in the check of the metadata. See logwitness.go.
-	WitnessRole witnessRole
+	History     control.HistoryPosition
+	Role        confirmationRole
 	EarlierRuns earlierRuns
 }
 
@@ -97,10 +96,10 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 		xdr.Bool(c, &r.NeedsDomainScan)
 		xdr.Int64(c, &r.OfflineDuration)
 		r.History.CodeXDR(c)
-		xdr.Uint32(c, &r.WitnessRole) // Version 6 has no roleJoining.
+		xdr.Uint32(c, &r.Role)
 		r.EarlierRuns.CodeXDR(c)
 	} else {
-		r.NeedsDomainScan, r.WitnessRole = true, roleUnknown
+		r.NeedsDomainScan, r.Role = true, roleUnknown
 	}
 	if c.FormatVersion != 0 && c.FormatVersion < flushRecordVersion {
 		r.upgradeFlushRecord(earlierWitnesses, c.FormatVersion)
@@ -113,7 +112,7 @@ func loadServerRecords(leader *metastore.Leader) ([]serverRecord, error) {
 		loaded = append(loaded, *record)
 	})
 	for index := 0; index < len(loaded) && err == nil; index++ {
-		err = loaded[index].resolveWitnessRole(leader)
+		err = loaded[index].resolveRole(leader)
 	}
 	return loaded, err
 }
@@ -142,10 +141,8 @@ type View struct {
 	// Disk is zero until the server has described it in this term.
 	Disk control.Disk
 
-	witnessRole witnessRole
-	// recordedRole is serverRecord.WitnessRole, which a dead or replaced store keeps.
-	recordedRole  witnessRole
-	confirmedRuns []object.BootID
+	isDedicatedWitness, mustConfirm bool
+	confirmedRuns                   []object.BootID
 	// areAllRunsConfirmed includes those that are too old for confirmedRuns.
 	areAllRunsConfirmed bool
 	// connection is nil unless the server is up.
@@ -177,12 +174,10 @@ type server struct {
 	probeClient atomic.Pointer[control.Client]
 	// isReportPending is set while a call of startPositionReport awaits its reply.
 	isReportPending atomic.Bool
-	// isRolePending is set while roleJoining or roleLeaving waits for the log witnesses.
-	isRolePending atomic.Bool
-	announcements chan struct{}
-	fences        chan *pendingFence
-	deletions     deletionQueue
-	released      releasedSpace
+	announcements   chan struct{}
+	fences          chan *pendingFence
+	deletions       deletionQueue
+	released        releasedSpace
 
 	mutex      sync.Mutex
 	record     serverRecord
@@ -215,7 +210,6 @@ func (s *server) update(change func()) {
 	defer s.mutex.Unlock()
 	before := s.record
 	change()
-	s.deferQuorumChange(&before)
 	if s.record != before && s.record.Boot != 0 {
 		s.submitRecord()
 	}
@@ -249,11 +243,10 @@ func (s *server) publish() {
 		NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress,
 		Policy: record.Policy, IsReplaced: record.IsReplaced, NeedsDomainScan: record.NeedsDomainScan,
 		NeedsRollbackScan: record.ScannedRollbackEpoch < record.RollbackEpoch,
-		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk, witnessRole: record.getWitnessRole(),
+		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk, mustConfirm: record.mustConfirm(),
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
 	view.DownTime = s.downTime
-	view.recordedRole = record.WitnessRole
 	view.confirmedRuns = record.listConfirmedRuns()
 	view.areAllRunsConfirmed = record.UnconfirmedBoot == 0
 	view.AreFlushesRecorded = record.Boot != 0 && !record.HasUnrecordedFlushes

@@ -1,81 +1,178 @@
 package serverregistry
 
 import (
-	"cmp"
+	"context"
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 )
 
 const (
-	// minWitnessCount is the smallest set whose reads and writes both tolerate an absent server.
-	minWitnessCount = 3
-	// maxWitnessCount bounds the connections that an election opens.
-	maxWitnessCount = 8
-	// witnessRefreshInterval bounds the time for which a witness has a damaged record.
-	witnessRefreshInterval = time.Minute
+	// justFailedDuration is how long a server that is down has the condition quorum.JustFailed.
+	justFailedDuration = time.Second
+	// selectionTimeout limits AwaitWitnessSelection, which checks at selectionPollInterval.
+	selectionTimeout      = 2 * time.Second
+	selectionPollInterval = 2 * time.Millisecond
 )
 
-// RunWitnessSelection keeps reachable data servers as the witnesses of the members until the term ends.
-func (r *Registry) RunWitnessSelection() {
-	var current []metastore.Witness
-	refresh := time.NewTicker(witnessRefreshInterval)
-	defer refresh.Stop()
+// witnessSurvey is the state of all servers as the quorums see it.
+type witnessSurvey struct {
+	config   quorum.Config
+	selected quorum.Set
+	// stateByID has recovery.ServerUp or recovery.ServerConnecting for each server that is not down.
+	stateByID  map[uint64]recovery.ServerState
+	lossByID   map[uint64]quorum.Loss
+	candidates []quorum.Candidate
+}
+
+func (s *witnessSurvey) isUp(id uint64) bool {
+	state, found := s.stateByID[id]
+	return found && state == recovery.ServerUp
+}
+
+func (s *witnessSurvey) mayBeUp(id uint64) bool {
+	_, found := s.stateByID[id]
+	return found
+}
+
+// GetWitnesses returns the current witnesses.
+func (r *Registry) GetWitnesses() quorum.Set { return r.config.Leader.GetWitnessConfig().Current }
+
+// GetOnlineWitnesses returns the servers that are up, whether they are selected or not.
+func (r *Registry) GetOnlineWitnesses() quorum.Subset { return r.surveyWitnesses().isUp }
+
+func (r *Registry) surveyWitnesses() *witnessSurvey {
+	s := &witnessSurvey{config: r.config.Leader.GetWitnessConfig(), stateByID: map[uint64]recovery.ServerState{}, lossByID: map[uint64]quorum.Loss{}}
+	for _, view := range append(r.ListViews(), r.ListDedicatedWitnesses()...) {
+		if view.Boot != 0 || view.isDedicatedWitness {
+			s.addServer(view)
+		}
+	}
+	s.selected = quorum.SelectWitnesses(s.config.Current, s.candidates, r.config.Leader.GetAbsentMemberID())
+	return s
+}
+
+func (s *witnessSurvey) addServer(view *View) {
+	id, isDown := uint64(view.Store), view.State == recovery.ServerDown || view.State == recovery.ServerDead
+	candidate := quorum.Candidate{Witness: view.DescribeWitness(), Condition: view.getCondition(), IsInMaintenance: view.Policy == PolicyMaintenance}
+	if isDown {
+		s.lossByID[id] = getLoss(view.Policy, view.IsReplaced)
+	} else if view.State == recovery.ServerUp || !view.IsReplaced {
+		s.stateByID[id] = view.State
+	}
+	switch {
+	case view.Policy == PolicyDead || view.IsReplaced:
+	case isDown && s.config.Current.IsProvisional() && view.mustConfirm:
+		// Without the entry that retires a set, this server cannot learn that changes continue without its domain.
+		candidate.IsInMaintenance = false
+		s.candidates = append(s.candidates, candidate)
+	case !isDown || !view.IsEvacuated():
+		s.candidates = append(s.candidates, candidate)
+	}
+}
+
+// getLoss treats a removed server like a dead one, because its disk may still exist.
+func getLoss(policy Policy, isReplaced bool) quorum.Loss {
+	switch {
+	case policy == PolicyDead, isReplaced && policy == PolicyDraining:
+		return quorum.DeclaredDead
+	case isReplaced:
+		return quorum.Erased
+	}
+	return quorum.NotLost
+}
+
+// DescribeWitness returns the server as a member of a quorum.Set.
+func (v *View) DescribeWitness() quorum.Witness {
+	return quorum.Witness{ID: uint64(v.Store), Name: v.Name, Address: v.ControlAddress, FailureDomain: v.FailureDomain, IsDedicated: v.isDedicatedWitness}
+}
+
+func (v *View) getCondition() quorum.Condition {
+	switch {
+	case !v.DownTime.IsZero() && time.Since(v.DownTime) > justFailedDuration:
+		return quorum.Down
+	case v.State != recovery.ServerUp && v.State != recovery.ServerConnecting:
+		return quorum.JustFailed
+	case v.Policy == PolicyDraining:
+		return quorum.Draining
+	case v.Policy == PolicyMaintenance:
+		return quorum.Leaving
+	case v.IsSlow || v.IsFull:
+		return quorum.Impaired
+	}
+	return quorum.Healthy
+}
+
+// isChangeDue requires that the servers which are up can complete the change. An incomplete one would make a start need both sets.
+func (s *witnessSurvey) isChangeDue() bool {
+	if s.selected.Equal(s.config.Current) {
+		return s.config.Next != nil
+	}
+	hasUntriedServer := slices.ContainsFunc(s.selected.Witnesses, func(member quorum.Witness) bool { return s.mayBeUp(member.ID) && !s.isUp(member.ID) })
+	return !hasUntriedServer && s.config.Current.CanRetire(s.isUp, s.lossByID) && s.selected.IsCommitQuorum(s.isUp)
+}
+
+// runAfterChanges calls run after each change of a server, and periodically, until the term ends.
+func (r *Registry) runAfterChanges(run func()) {
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
 	for r.ctx.Err() == nil {
 		changed := r.Changed()
-		var retry <-chan time.Time
-		if selected := selectWitnesses(r.ListViews()); len(selected) > 0 && !slices.Equal(selected, current) {
-			// A failure means unreachable servers, which their monitors log.
-			if r.config.Leader.SetWitnesses(r.ctx, selected) == nil {
-				current = selected
-			} else {
-				retry = time.After(probeInterval)
-			}
-		}
+		run()
 		select {
 		case <-changed:
-		case <-retry:
-		case <-refresh.C:
-			_ = r.config.Leader.RefreshWitnesses(r.ctx) // It fails only for unreachable servers.
+		case <-ticker.C:
 		case <-r.ctx.Done():
 		}
 	}
 }
 
-// selectWitnesses spreads the witnesses over the failure domains. It selects a server that is down
-// only to reach minWitnessCount, and none at all before every server has been contacted.
-func selectWitnesses(views []*View) []metastore.Witness {
-	var up, down []*View
-	for _, view := range views {
-		switch view.State {
-		case recovery.ServerConnecting:
-			return nil
-		case recovery.ServerUp:
-			up = append(up, view)
-		case recovery.ServerDown:
-			down = append(down, view)
-		case recovery.ServerDead:
+// publishWitnessStates tells the leader what the probes know. It never waits for a witness, as replaceWitnesses can.
+func (r *Registry) publishWitnessStates() {
+	survey := r.surveyWitnesses()
+	for _, candidate := range survey.candidates {
+		if survey.isUp(candidate.ID) {
+			r.config.Leader.SetWitnessAddress(candidate.ID, candidate.Address)
 		}
 	}
-	sortAcrossDomains(up)
-	count := min(max(len(up), minWitnessCount), len(up)+len(down), maxWitnessCount)
-	var witnesses []metastore.Witness
-	for _, view := range slices.Concat(up, down)[:count] {
-		witnesses = append(witnesses, metastore.Witness{ID: uint64(view.Store), Address: view.ControlAddress, FailureDomain: view.FailureDomain})
+	set := survey.config.Current
+	if set.IsProvisional() {
+		set = survey.selected
 	}
-	slices.SortFunc(witnesses, func(a, b metastore.Witness) int { return cmp.Compare(a.ID, b.ID) })
-	return witnesses
+	isOutage := !set.IsWriteQuorum(survey.mayBeUp)
+	r.isWitnessOutage.Store(isOutage)
+	r.config.Leader.SetWitnessOutage(isOutage)
 }
 
-// sortAcrossDomains puts the first view of each failure domain first, then the second of each, and so on.
-func sortAcrossDomains(views []*View) {
-	rankByView := map[*View]int{}
-	countByDomain := map[string]int{}
-	for _, view := range views {
-		rankByView[view] = countByDomain[view.FailureDomain]
-		countByDomain[view.FailureDomain]++
+func (r *Registry) replaceWitnesses() {
+	survey := r.surveyWitnesses()
+	if !r.IsConfirmed() || !survey.isChangeDue() {
+		return
 	}
-	slices.SortStableFunc(views, func(a, b *View) int { return cmp.Compare(rankByView[a], rankByView[b]) })
+	err := r.config.Leader.SetWitnesses(r.ctx, survey.selected, survey.lossByID)
+	if err != nil {
+		r.witnessWarningLimit.Do(func() { r.config.Logger.Warn("cannot replace the witnesses", "error", err) })
+		return
+	}
+	var names []string
+	for _, member := range survey.selected.Witnesses {
+		names = append(names, member.Name)
+	}
+	r.config.Logger.Info("the witnesses have changed", "witnesses", names)
+	r.notifyChange()
+}
+
+// AwaitWitnessSelection briefly waits until the witnesses reflect the states of the servers. Whoever
+// has then seen a new server online, or has set one to maintenance, can stop a server.
+func (r *Registry) AwaitWitnessSelection(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, selectionTimeout)
+	defer cancel()
+	for r.IsConfirmed() && r.surveyWitnesses().isChangeDue() {
+		if !contexttime.Sleep(ctx, selectionPollInterval) {
+			return
+		}
+	}
 }

@@ -1,34 +1,91 @@
 package serverregistry
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-func TestWitnessesAreReachableAndInDifferentFailureDomains(t *testing.T) {
-	var views []*View
-	addServers := func(count int, domain string, state recovery.ServerState) {
-		for range count {
-			views = append(views, &View{Store: object.StoreID(len(views) + 1), Server: recovery.Server{FailureDomain: domain, State: state}})
-		}
+// refusalTimeout is how long a test observes a change that must not be acknowledged.
+const refusalTimeout = 300 * time.Millisecond
+
+// startWitnesses has a server in the failure domain "a", and one in each of otherDomains.
+func startWitnesses(t *testing.T, otherDomains ...string) (*Registry, []*fakeDataServer) {
+	registry, first := startFakeDataServer(t)
+	fakes := []*fakeDataServer{first}
+	for _, domain := range otherDomains {
+		fakes = append(fakes, announceFakeDataServer(t, registry, object.StoreID(len(fakes)+1), domain))
 	}
-	addServers(1, "a", recovery.ServerDead)
-	addServers(1, "a", recovery.ServerDown)
-	addServers(2, "a", recovery.ServerUp)
-	require.Equal(t, []metastore.Witness{{ID: 2, FailureDomain: "a"}, {ID: 3, FailureDomain: "a"}, {ID: 4, FailureDomain: "a"}}, selectWitnesses(views))
+	waitForWitnessCount(t, registry, len(fakes))
+	return registry, fakes
+}
 
-	addServers(maxWitnessCount, "a", recovery.ServerUp)
-	addServers(1, "b", recovery.ServerUp)
-	selected := selectWitnesses(views)
-	require.Len(t, selected, maxWitnessCount)
-	require.NotContains(t, selected, metastore.Witness{ID: 2, FailureDomain: "a"})
-	require.Contains(t, selected, metastore.Witness{ID: uint64(len(views)), FailureDomain: "b"})
+func waitForWitnessCount(t *testing.T, registry *Registry, expected int) {
+	require.Eventually(t, func() bool {
+		config := registry.config.Leader.GetWitnessConfig()
+		return config.Next == nil && len(config.Current.Witnesses) == expected
+	}, time.Minute, time.Millisecond)
+}
 
-	addServers(1, "c", recovery.ServerConnecting)
-	require.Empty(t, selectWitnesses(views))
+func acknowledgeChange(t *testing.T, registry *Registry, timeout time.Duration) error {
+	var batch metastore.Batch
+	batch.Set([]byte("key"), nil)
+	registry.config.Leader.Submit(&batch)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	return registry.AwaitAcknowledgeable(ctx)
+}
+
+func TestChangeIsAcknowledgedOnlyWithWitnessesInTwoDomains(t *testing.T) {
+	registry, fakes := startWitnesses(t, "a", "b")
+	fakes[2].isDiskFailing.Store(true)
+	require.ErrorIs(t, acknowledgeChange(t, registry, refusalTimeout), context.DeadlineExceeded)
+	fakes[0].isDiskFailing.Store(true)
+	fakes[2].isDiskFailing.Store(false)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+}
+
+func TestMinorityOfHungWitnessesBlocksNoChange(t *testing.T) {
+	registry, fakes := startWitnesses(t, "b", "c", "d", "e")
+	for _, fake := range fakes[:2] {
+		fake.diskMutex.Lock()
+		t.Cleanup(fake.diskMutex.Unlock)
+	}
+	for range 10 {
+		require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+	}
+	fakes[2].isDiskFailing.Store(true)
+	require.ErrorIs(t, acknowledgeChange(t, registry, refusalTimeout), context.DeadlineExceeded)
+}
+
+func TestServerInMaintenanceStopsBeingAWitnessOnlyOnceItKnows(t *testing.T) {
+	registry, fakes := startWitnesses(t, "b")
+	fakes[1].isDiskFailing.Store(true)
+	require.NoError(t, registry.SetPolicy("ds2", PolicyMaintenance))
+	require.ErrorIs(t, acknowledgeChange(t, registry, refusalTimeout), context.DeadlineExceeded)
+	fakes[1].isDiskFailing.Store(false)
+	waitForWitnessCount(t, registry, 1)
+	fakes[1].isDiskFailing.Store(true)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+}
+
+func TestChangeNeedsTwoServersBesideDomainInMaintenance(t *testing.T) {
+	registry, fakes := startWitnesses(t, "a", "b", "b")
+	require.NoError(t, registry.SetPolicy("ds3", PolicyMaintenance))
+	require.NoError(t, registry.SetPolicy("ds4", PolicyMaintenance))
+	require.Eventually(t, registry.HasSpareDomain, time.Minute, time.Millisecond)
+	for _, fake := range fakes[1:] {
+		fake.isDiskFailing.Store(true)
+	}
+	require.ErrorIs(t, acknowledgeChange(t, registry, refusalTimeout), context.DeadlineExceeded)
+	for _, fake := range fakes[1:] {
+		fake.isDiskFailing.Store(false)
+		require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+		fake.isDiskFailing.Store(true)
+	}
 }

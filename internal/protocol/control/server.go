@@ -11,7 +11,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -32,7 +31,7 @@ const (
 	procedureEndCopy
 	procedureFindDifferences
 	procedureReadDifferences
-	procedureMergeWitnessRecord
+	procedureMergeLegacyRecord
 	procedureQueryFlush
 	procedureReadClock
 	procedureGetVersion
@@ -46,11 +45,12 @@ const (
 	procedureConfirmSequence
 	procedureAwaitUnrecordedSequence
 	procedureReportOutage
+	procedureMergeWitnessRecord
 )
 
 const (
 	handshakeTimeout = 10 * time.Second
-	// maxRequestSize holds MaxFenceCount fences that each have an object.Undo.
+	// maxRequestSize holds MaxFenceCount fences that each have an object.Undo, or witness.MaxTailBytes.
 	maxRequestSize = 1 << 20
 )
 
@@ -58,7 +58,7 @@ const (
 // concurrent, and their context ends with the connection. An error that wraps a
 // Code keeps it on the way to the caller.
 type Service interface {
-	Identify() Identity
+	WitnessService
 	ReadClock() time.Time
 	Admit(context.Context, AdmitRequest) error
 	Probe(context.Context, ProbeRequest) (ProbeReply, error)
@@ -69,7 +69,6 @@ type Service interface {
 	EndRun(Header) error
 	SavePosition(context.Context, PositionRequest) error
 	QueryFlush(context.Context, FlushQuery) (object.FlushState, error)
-	MergeWitnessRecord(context.Context, WitnessRequest) (witness.Record, error)
 	ConfirmSequence(RunSequence) error
 	AwaitUnrecordedSequence(context.Context, RunSequence) (RunSequence, error)
 	ReportOutage(OutageNotice) error
@@ -93,6 +92,12 @@ type AllocateFunc func(length int) []byte
 func ServeConnection(
 	ctx context.Context, transport net.Conn, tlsConfig *tls.Config, service Service, replyMemory *rpc.MemoryPool, markAuthenticated func(),
 ) error {
+	return serveCalls(ctx, transport, tlsConfig, func(ctx context.Context, call *rpc.Request) { dispatchCall(ctx, service, call) }, replyMemory, markAuthenticated)
+}
+
+func serveCalls(
+	ctx context.Context, transport net.Conn, tlsConfig *tls.Config, handler func(context.Context, *rpc.Request), replyMemory *rpc.MemoryPool, markAuthenticated func(),
+) error {
 	defer transport.Close()
 	stream := tls.Server(transport, tlsConfig)
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -101,7 +106,6 @@ func ServeConnection(
 		return fmt.Errorf("TLS handshake with %s: %w", transport.RemoteAddr(), err)
 	}
 	markAuthenticated()
-	handler := func(ctx context.Context, call *rpc.Request) { dispatchCall(ctx, service, call) }
 	_ = rpc.NewConn(abortingConn{stream}, rpc.Config{
 		Programs:       []rpc.Program{{Number: program, Version: version, Handler: handler}},
 		MaxMessageSize: maxRequestSize,
@@ -112,9 +116,6 @@ func ServeConnection(
 
 func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 	switch call.Procedure {
-	case procedureIdentify:
-		identity := service.Identify()
-		call.Reply(newEnvelope(&identity, nil))
 	case procedureReadClock:
 		call.Reply(newEnvelope(new(clockTime(service.ReadClock().UnixNano())), nil))
 	case procedureGetVersion:
@@ -147,8 +148,6 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		if call.Decode(&request) {
 			call.Reply(newEnvelope(nil, service.SavePosition(ctx, request)))
 		}
-	case procedureMergeWitnessRecord:
-		serveCall(ctx, call, service.MergeWitnessRecord)
 	case procedureConfirmSequence:
 		var recorded RunSequence
 		if call.Decode(&recorded) {
@@ -181,7 +180,7 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 			return service.ReadDifferences(ctx, request, call.AllocatePayload)
 		})
 	default:
-		call.Reject(rpc.ErrProcedureUnavailable)
+		dispatchWitnessCall(ctx, service, call)
 	}
 }
 

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -29,6 +30,8 @@ type Config struct {
 	// FailureDomainCount assigns data server i to domain i modulo the count.
 	// By default, each data server is its own failure domain.
 	FailureDomainCount int `json:"failure_domain_count"`
+	// HasWitness adds a dedicated witness in a failure domain of its own.
+	HasWitness bool `json:"has_witness,omitempty"`
 	// DataServerCapacityBytes defaults to the capacity of the disk.
 	DataServerCapacityBytes uint64 `json:"data_server_capacity_bytes"`
 	// HasSeparateHosts gives the NFS port of each data server its own loopback IP address, which forwarders need.
@@ -90,6 +93,8 @@ func (c Config) validateChange(next Config) error {
 	switch {
 	case next.MDSMemberCount != c.MDSMemberCount:
 		return fmt.Errorf("the MDS member count cannot change from %d to %d", c.MDSMemberCount, next.MDSMemberCount)
+	case c.HasWitness && !next.HasWitness:
+		return errors.New("the witness cannot be removed; kill it, and declare it dead")
 	case next.DataServerCount < c.DataServerCount:
 		return fmt.Errorf("the data server count cannot decrease from %d to %d", c.DataServerCount, next.DataServerCount)
 	}

@@ -37,7 +37,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 		return err
 	}
 	startNode := func(node Node) error { return ignoreError(c.startNode(ctx, node, nil), ErrAlreadyRunning) }
-	servers := slices.Concat(c.NodesOfKind(KindMDS), c.NodesOfKind(KindDS))
+	servers := slices.Concat(c.NodesOfKind(KindMDS), c.NodesOfKind(KindDS), c.NodesOfKind(KindWitness))
 	if err := applyToNodes(servers, startNode); err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (c *Cluster) Stop() error {
 		resumeError,
 		applyToNodes(c.NodesOfKind(KindMount), stopNode),
 		applyToNodes(c.NodesOfKind(KindMDS), stopNode),
-		applyToNodes(c.NodesOfKind(KindDS), stopNode),
+		applyToNodes(slices.Concat(c.NodesOfKind(KindDS), c.NodesOfKind(KindWitness)), stopNode),
 		c.markStopped(),
 	)
 }

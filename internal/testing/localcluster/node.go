@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
@@ -17,9 +18,10 @@ type NodeKind string
 
 // The kinds of node.
 const (
-	KindMDS   NodeKind = "mds"
-	KindDS    NodeKind = "ds"
-	KindMount NodeKind = "mount"
+	KindMDS     NodeKind = "mds"
+	KindDS      NodeKind = "ds"
+	KindWitness NodeKind = "witness"
+	KindMount   NodeKind = "mount"
 )
 
 // The sync interval on an oversubscribed machine grows with the number of data servers; see journal/sync-interval.md.
@@ -67,7 +69,7 @@ type Node struct {
 // getMemberID returns the Raft member ID of an MDS node. Raft reserves zero.
 func (n Node) getMemberID() uint64 { return uint64(n.Index) + 1 }
 
-// listNodes returns the MDS members, then the data servers, then the mounts.
+// listNodes returns the MDS members, then the data servers, the witness and the mounts.
 // Ports are assigned in that order, so adding a node changes no other's ports.
 func (d description) listNodes(directory string) []Node {
 	portIndex := 0
@@ -93,10 +95,13 @@ func (d description) listNodes(directory string) []Node {
 				if d.Config.HasSeparateHosts {
 					node.NFSAddress = moveToHost(node.NFSAddress, index)
 				}
+			case KindWitness:
+				// It has a host address instead of a port of its own, so that it can be added before or after data servers.
+				node.ControlAddress = moveToHost(nodes[0].AdminAddress, maxDataServerCount)
 			case KindMount:
 				node.Directory = filepath.Join(directory, mountDirectoryName, strconv.Itoa(index))
 			}
-			if kind != KindMount {
+			if node.NFSAddress != "" {
 				node.MetricsAddress = takeAddress()
 			}
 			if d.Config.MDSMemberCount == 1 {
@@ -110,6 +115,9 @@ func (d description) listNodes(directory string) []Node {
 	}
 	appendNodes(KindMDS, d.Config.MDSMemberCount)
 	appendNodes(KindDS, d.Config.DataServerCount)
+	if d.Config.HasWitness {
+		appendNodes(KindWitness, 1)
+	}
 	appendNodes(KindMount, d.Config.MountCount)
 	return nodes
 }
@@ -138,6 +146,13 @@ func (c *Cluster) buildArguments(node Node) []string {
 		addFlag("cluster", c.directory)
 		addFlag("client-name", node.Name)
 		return append(arguments, node.Directory)
+	case KindWitness:
+		addFlag("name", node.Name)
+		addFlag("control-listen", node.ControlAddress)
+		addFlag("admin-address", strings.Join(c.AdminAddresses(), ","))
+		addFlag("directory", node.Directory)
+		addFlag("key-file", c.KeyPath())
+		return arguments
 	case KindMDS:
 		addFlag("member-id", node.getMemberID())
 		addFlag("admin-listen", node.AdminAddress)

@@ -162,7 +162,7 @@ func (c *Cluster) spawnNode(node Node, nfsSocket *os.File) error {
 		if err = detachMount(node.Directory); err == nil {
 			err = os.MkdirAll(node.Directory, 0o755)
 		}
-	} else if command.ExtraFiles, err = c.getMarkers(); err == nil && nfsSocket == nil && isListening(node.NFSAddress) {
+	} else if command.ExtraFiles, err = c.getMarkers(); err == nil && nfsSocket == nil && node.NFSAddress != "" && isListening(node.NFSAddress) {
 		err = fmt.Errorf("another process listens on %s", node.NFSAddress)
 	}
 	if err != nil {
@@ -199,7 +199,7 @@ func waitUntilStarted(ctx context.Context, node Node, nodeProcess *process) erro
 		case nodeProcess.waitForExit(time.Millisecond + elapsed/16):
 			return ErrNotRunning
 		case node.Kind == KindMount && mountpoint.IsMounted(node.Directory), node.Kind == KindDS && isListening(node.NFSAddress),
-			node.Kind == KindMDS && isListening(node.AdminAddress):
+			node.Kind == KindMDS && isListening(node.AdminAddress), node.Kind == KindWitness && isListening(node.ControlAddress):
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

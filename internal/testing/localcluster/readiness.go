@@ -15,7 +15,7 @@ import (
 // WaitUntilReady returns once an MDS member is active and every data server
 // that is neither stopped nor paused is online. It fails if a server exits.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	servers, err := c.filterNodes(slices.Concat(c.NodesOfKind(KindMDS), c.NodesOfKind(KindDS)), NodeRunning)
+	servers, err := c.filterNodes(slices.Concat(c.NodesOfKind(KindMDS), c.NodesOfKind(KindDS), c.NodesOfKind(KindWitness)), NodeRunning)
 	if err != nil {
 		return err
 	}
@@ -35,7 +35,14 @@ func (c *Cluster) waitForServers(parentCtx context.Context, servers []Node) erro
 	}
 	isReadyByName := make(map[string]bool)
 	_, err = c.admin.WaitForStatus(ctx, func(status admin.Status) error {
+		if status.IsUnconfirmed && slices.ContainsFunc(unpausedServers, func(node Node) bool { return node.Kind == KindDS }) {
+			return errors.New(status.Health.FormatProblems())
+		}
 		for _, node := range unpausedServers {
+			isOnline := func(witness admin.Witness) bool { return witness.Name == node.Name && witness.IsOnline }
+			if node.Kind == KindWitness && !slices.ContainsFunc(status.Witnesses, isOnline) {
+				return fmt.Errorf("witness %s, whose log is %s, is not online", node.Name, node.LogPath)
+			}
 			if node.Kind != KindDS || isReadyByName[node.Name] {
 				continue
 			}

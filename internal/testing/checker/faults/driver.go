@@ -215,12 +215,17 @@ func (d *Driver) waitForStatus(ctx context.Context, check func(admin.Status) err
 }
 
 func (d *Driver) waitForLeader(ctx context.Context) error {
-	return d.waitForStatus(ctx, func(admin.Status) error { return nil })
+	return d.waitForStatus(ctx, func(status admin.Status) error {
+		if status.LeaderID == 0 {
+			return errors.New(status.WaitReason)
+		}
+		return nil
+	})
 }
 
 func (d *Driver) waitUntilOnline(ctx context.Context) error {
 	return d.waitForStatus(ctx, func(status admin.Status) error {
-		if onlineCount, expectedCount := status.CountOnlineServers(), d.Cluster.Config().DataServerCount; onlineCount < expectedCount {
+		if onlineCount, expectedCount := status.CountOnlineServers(), d.Cluster.Config().DataServerCount; onlineCount < expectedCount || status.IsUnconfirmed {
 			return fmt.Errorf("%d data servers are online, expected %d", onlineCount, expectedCount)
 		}
 		return nil

@@ -51,8 +51,11 @@ func (d *Driver) waitUntilOffline(ctx context.Context, expectedCount int) error 
 }
 
 func (d *Driver) sampleHealth(ctx context.Context, probe probeFile) error {
-	checkSample := func(status admin.Status) error {
-		explanation, err := d.Cluster.Admin().ExplainFile(ctx, probe.path)
+	checkSample := func(status admin.Status) (err error) {
+		var explanation admin.Explanation
+		if status.LeaderID != 0 { // The servers may have been most of the witnesses.
+			explanation, err = d.Cluster.Admin().ExplainFile(ctx, probe.path)
+		}
 		if err == nil && (status.IsVerified() || status.Repair.AtRiskFileCount == 0 || explanation.State == "clean") {
 			d.Recorder.AddViolations(probe.path, model.NewViolation(model.CheckHealth,
 				"every mirror is offline, but in term %d wait succeeds: %t, the count of files at risk is %d, and explain says %q",

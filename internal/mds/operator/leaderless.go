@@ -1,0 +1,71 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+)
+
+// LeaderlessBackend implements admin.LeaderlessBackend.
+type LeaderlessBackend struct {
+	Members []admin.Member
+	Servers *serverregistry.Leaderless
+}
+
+// GetWaitReason implements admin.LeaderlessBackend.
+func (b LeaderlessBackend) GetWaitReason() string {
+	return cmp.Or(b.Servers.Store.GetStatus().WaitReason, "too few witnesses confirm the metadata")
+}
+
+// Announce implements admin.LeaderlessBackend.
+func (b LeaderlessBackend) Announce(_ context.Context, identity control.Identity) error {
+	return b.Servers.Announce(identity)
+}
+
+// SetServerState implements admin.LeaderlessBackend.
+func (b LeaderlessBackend) SetServerState(_ context.Context, serverName string, state admin.ServerState) error {
+	if state != admin.ServerDead {
+		return fmt.Errorf("%w: %s", admin.ErrUnavailable, b.GetWaitReason())
+	}
+	err := b.Servers.DeclareDead(serverName)
+	if errors.Is(err, serverregistry.ErrUnknownServer) {
+		return fmt.Errorf("%w: %w", admin.ErrNotFound, err)
+	}
+	return err
+}
+
+// GetStatus implements admin.LeaderlessBackend.
+func (b LeaderlessBackend) GetStatus(ctx context.Context) (admin.Status, error) {
+	store := b.Servers.Store
+	views, err := b.Servers.ProbeServers(ctx)
+	status := admin.Status{Term: store.GetStatus().Term, IsUnconfirmed: true, WaitReason: b.GetWaitReason(), Members: slices.Clone(b.Members)}
+	// Nobody has counted the files, so no count may suggest that they are safe.
+	status.Repair = admin.RepairProgress{IsLowerBound: true, AtRiskFileCount: 1, OfflineMirrorFileCount: 1}
+	for index, member := range status.Members {
+		if status.Members[index].State = admin.MemberUnreachable; store.IsReachable(member.ID) {
+			status.Members[index].State = admin.MemberWaiting
+		}
+	}
+	isOnline := map[uint64]bool{}
+	for _, view := range views {
+		isOnline[uint64(view.Store)] = view.State == recovery.ServerUp
+		if !view.IsReplaced && !view.DescribeWitness().IsDedicated {
+			status.DataServers = append(status.DataServers, describeServer(view))
+		}
+	}
+	for _, required := range store.ListRequiredWitnesses() {
+		status.Witnesses = append(status.Witnesses, describeWitness(required, true, isOnline[required.ID]))
+	}
+	status.Health = status.AssessHealth()
+	if store.GetStatus().LeaderID != 0 {
+		return status, fmt.Errorf("%w: a leader has been elected meanwhile", admin.ErrUnavailable)
+	}
+	return status, err
+}

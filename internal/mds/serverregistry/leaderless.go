@@ -1,0 +1,120 @@
+package serverregistry
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
+)
+
+// Leaderless stands in for the Registry on a member whose election waits for witnesses. It stores
+// nothing, because a new log entry would prevent the replay of theirs. It is safe for concurrent use.
+type Leaderless struct {
+	Store *metastore.Store
+	TLS   *tls.Config
+
+	mutex sync.Mutex
+	// identityByName has the latest announcements.
+	identityByName map[string]control.Identity
+	deadNames      []string
+}
+
+// loadViews returns the stored servers and the dedicated witnesses, all as down. It needs the mutex.
+func (l *Leaderless) loadViews() (views []*View, _ error) {
+	err := l.Store.ScanApplied(records.MakeKey(records.PrefixServer), func(key, value []byte) error {
+		var record serverRecord
+		err := records.DecodeValue(key, value, &record)
+		views = append(views, &View{
+			Server: recovery.Server{FailureDomain: record.FailureDomain}, Store: record.Store, Name: record.Name,
+			NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress, Policy: record.Policy, IsReplaced: record.IsReplaced,
+		})
+		return err
+	})
+	for _, required := range l.Store.ListRequiredWitnesses() {
+		if required.IsDedicated {
+			views = append(views, &View{Store: object.StoreID(required.ID), Name: required.Name, ControlAddress: required.Address, isDedicatedWitness: true})
+		}
+	}
+	for _, view := range views {
+		if view.State = recovery.ServerDown; slices.Contains(l.deadNames, view.Name) {
+			view.Policy = PolicyDead
+		}
+		if identity, found := l.identityByName[view.Name]; found {
+			view.ControlAddress, view.IsReplaced = identity.ControlAddress, identity.Store != view.Store
+		}
+	}
+	sortViews(views)
+	return views, err
+}
+
+// resumeCampaign needs the mutex.
+func (l *Leaderless) resumeCampaign() error {
+	views, err := l.loadViews()
+	lossByID := map[uint64]quorum.Loss{}
+	for _, view := range views {
+		lossByID[uint64(view.Store)] = getLoss(view.Policy, view.IsReplaced)
+	}
+	l.Store.ResumeCampaign(lossByID)
+	return err
+}
+
+// Announce tells the election of a witness that has started, possibly with another address or another disk.
+func (l *Leaderless) Announce(identity control.Identity) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.identityByName == nil {
+		l.identityByName = map[string]control.Identity{}
+	}
+	previous := l.identityByName[identity.Name]
+	if previous.Store == identity.Store && previous.Boot == identity.Boot && previous.ControlAddress == identity.ControlAddress {
+		return nil
+	}
+	l.identityByName[identity.Name] = identity
+	l.Store.SetWitnessAddress(uint64(identity.Store), identity.ControlAddress)
+	return l.resumeCampaign()
+}
+
+// DeclareDead lets the election proceed without the named server.
+func (l *Leaderless) DeclareDead(name string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	views, err := l.loadViews()
+	if err == nil && !slices.ContainsFunc(views, func(view *View) bool { return view.Name == name }) {
+		return fmt.Errorf("%w %q", ErrUnknownServer, name)
+	}
+	l.deadNames = append(l.deadNames, name)
+	return l.resumeCampaign()
+}
+
+// Reset follows an election. It returns the arguments of DeclareDead, which the leader must store.
+func (l *Leaderless) Reset() (deadNames []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	deadNames, l.deadNames, l.identityByName = l.deadNames, nil, nil
+	return deadNames
+}
+
+// ProbeServers returns the stored servers and the dedicated witnesses. Those that answer now are up.
+func (l *Leaderless) ProbeServers(ctx context.Context) ([]*View, error) {
+	l.mutex.Lock()
+	views, err := l.loadViews()
+	l.mutex.Unlock()
+	var probes sync.WaitGroup
+	for _, view := range views {
+		probes.Go(func() {
+			if identity, err := identifyServer(ctx, l.TLS, view.ControlAddress); err == nil && identity.Store == view.Store {
+				view.State, view.Boot = recovery.ServerUp, identity.Boot
+			}
+		})
+	}
+	probes.Wait()
+	return views, err
+}
