@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -83,4 +84,29 @@ func TestTruncateThatOvertakesCommitReplyKeepsItsSize(t *testing.T) {
 	endDelay()
 	require.NoError(t, changes.Wait())
 	require.Zero(t, (*fsclient.File)(reader.Load()).GetKnownSize())
+}
+
+// BenchmarkSyncBesideReaders measures a saved append to a file that other mounts have open.
+func BenchmarkSyncBesideReaders(b *testing.B) {
+	for _, readerCount := range []int{0, 1, 1200} {
+		b.Run(fmt.Sprint(readerCount), func(b *testing.B) {
+			cluster := clustertest.Start(b, clustertest.Options{})
+			writer := openFile(b, cluster.NewClient(client.Options{}), "log", os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_SYNC)
+			var pushCount, fetchCount atomic.Int64
+			for range readerCount {
+				openFile(b, newPushReceiver(cluster, func(_ context.Context, version coherence.FileVersion) error {
+					if pushCount.Add(1); version.Change == 0 {
+						fetchCount.Add(1)
+					}
+					return nil
+				}), "log", os.O_RDONLY)
+			}
+			for b.Loop() {
+				_, err := writer.Write([]byte("line\n"))
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(pushCount.Load())/float64(b.N), "pushes/op")
+			b.ReportMetric(float64(fetchCount.Load())/float64(b.N), "fetches/op")
+		})
+	}
 }

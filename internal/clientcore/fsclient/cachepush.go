@@ -55,3 +55,10 @@ func (f *File) ApplyPush(ctx context.Context, pushed coherence.FileVersion) erro
 	}
 	return nil
 }
+
+// AwaitValidSize returns once GetKnownSize counts no unsaved write that another client's change may have superseded.
+func (f *File) AwaitValidSize(ctx context.Context) error {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	return f.state.awaitValidLog(ctx)
+}

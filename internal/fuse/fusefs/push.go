@@ -40,7 +40,7 @@ type pushStep struct {
 func isWritingBack(activity inodeActivity) bool { return activity.writeBackCount > 0 }
 
 func isChanging(activity inodeActivity) bool {
-	return isWritingBack(activity) || activity.holder == lendingHolder || activity.holder == exclusiveHolder
+	return isWritingBack(activity) || activity.holder != unknownHolder && activity.holder != childHolder
 }
 
 // handlePush is an fsclient.PushHandler.
@@ -55,12 +55,25 @@ func (fs *fileSystem) handlePush(ctx context.Context, version coherence.FileVers
 	if len(opens) == 0 {
 		return nil
 	}
-	applyVersion := func(ctx context.Context, _ *node) error { return opens[0].file.ApplyPush(ctx, version) }
+	if version.AnnouncesTruncate {
+		fs.beginTruncate(ctx, n)
+		return nil
+	}
+	// A slow fetch must not end the loan for a later truncate.
+	truncateLoan := n.truncateLoan.Load()
+	applyVersion := func(ctx context.Context, n *node) error {
+		defer n.returnTruncateLoan(truncateLoan)
+		if err := opens[0].file.ApplyPush(ctx, version); err != nil || truncateLoan == nil {
+			return err
+		}
+		// The push can overtake the reply to this host's last commit, whose bytes count in the size until then.
+		return opens[0].file.AwaitValidSize(ctx)
+	}
 	for _, step := range []pushStep{
 		{applyVersion, func(activity inodeActivity) bool { return version.Change == 0 && isChanging(activity) }},
 		{fs.lowerKernelSize, isChanging},
 		{fs.publishChange, func(activity inodeActivity) bool {
-			return isWritingBack(activity) || activity.holder == exclusiveHolder && n.readWriterCount.Load() > 0
+			return isWritingBack(activity) || (activity.holder == copyingHolder || activity.holder == resizingHolder) && n.readWriterCount.Load() > 0
 		}},
 		{fs.confirmAppendOffset, isChanging},
 	} {

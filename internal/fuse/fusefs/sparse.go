@@ -17,7 +17,7 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	open := getOpen[openFile](fs, in.Fh)
-	open.node.beginHold(exclusiveHolder)
+	open.node.beginHold(resizingHolder)
 	defer fs.endHold(open.node)
 	if err := open.allocateRange(ctx, in.Offset, in.Length); err != nil {
 		return fs.toStatus(err)

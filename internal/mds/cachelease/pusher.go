@@ -46,21 +46,28 @@ type pushQueue struct {
 	next  pushBatch
 }
 
+// pushKey keeps an announcement from replacing a version.
+type pushKey struct {
+	file           object.FileID
+	isAnnouncement bool
+}
+
 type pushBatch struct {
-	versionByFile map[object.FileID]coherence.FileVersion
+	versionByKey map[pushKey]coherence.FileVersion
 	// ended is closed once the versions are confirmed, or the client has failed.
 	ended chan struct{}
 }
 
 func newPushBatch() pushBatch {
-	return pushBatch{make(map[object.FileID]coherence.FileVersion), make(chan struct{})}
+	return pushBatch{make(map[pushKey]coherence.FileVersion), make(chan struct{})}
 }
 
 // addVersion keeps the newer version. An unknown one counts as the newest, because the client fetches the current one.
 func (b pushBatch) addVersion(added coherence.FileVersion) {
-	queued, isQueued := b.versionByFile[added.File]
+	key := pushKey{added.File, added.AnnouncesTruncate}
+	queued, isQueued := b.versionByKey[key]
 	if !isQueued || added.Change == 0 || queued.Change != 0 && added.Change >= queued.Change {
-		b.versionByFile[added.File] = added
+		b.versionByKey[key] = added
 	}
 }
 
@@ -106,7 +113,7 @@ func (p *Pusher) RetryFailedPushes(hasClient func(clientstate.Key) bool) {
 func (p *Pusher) drainQueue(client clientstate.Key, queue *pushQueue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(queue.next.versionByFile) > 0 {
+	for len(queue.next.versionByKey) > 0 {
 		sent := queue.next
 		queue.next = newPushBatch()
 		p.mutex.Unlock()
@@ -114,8 +121,10 @@ func (p *Pusher) drainQueue(client clientstate.Key, queue *pushQueue) {
 		p.mutex.Lock()
 		close(sent.ended)
 		if err != nil {
-			for _, version := range sent.versionByFile {
-				queue.next.addVersion(version)
+			for _, version := range sent.versionByKey {
+				if !version.AnnouncesTruncate {
+					queue.next.addVersion(version)
+				}
 			}
 			close(queue.next.ended)
 			queue.state, queue.next.ended = pushFailed, make(chan struct{})
@@ -127,7 +136,7 @@ func (p *Pusher) drainQueue(client clientstate.Key, queue *pushQueue) {
 }
 
 func (p *Pusher) sendBatch(client clientstate.Key, batch pushBatch) error {
-	for versions := range slices.Chunk(slices.Collect(maps.Values(batch.versionByFile)), coherence.MaxPushCount) {
+	for versions := range slices.Chunk(slices.Collect(maps.Values(batch.versionByKey)), coherence.MaxPushCount) {
 		ctx, cancel := context.WithTimeout(context.Background(), coherence.PushTimeout)
 		err := p.sendCallback(ctx, client, versions)
 		cancel()

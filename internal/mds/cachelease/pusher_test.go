@@ -98,6 +98,6 @@ func TestBatchKeepsNewestOrUnknownVersion(t *testing.T) {
 		if slices.Contains(changes, 0) {
 			expected = 0
 		}
-		require.Equal(t, expected, batch.versionByFile[1].Change, "changes %v", changes)
+		require.Equal(t, expected, batch.versionByKey[pushKey{file: 1}].Change, "changes %v", changes)
 	}
 }

@@ -5,8 +5,10 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // plannedPush is a version that a compound has read. It is sent once the compound is durable, and with it the version.
@@ -44,7 +46,7 @@ func (c *compound) planPush(arguments nfs4.Args) {
 	if open, isOpen := arguments.(*nfs4.OpenArgs); isOpen && open.Claim == nfs4.ClaimPrevious && open.ShareAccess&nfs4.ShareAccessPush != 0 {
 		planned.clients = []clientstate.Key{c.client}
 	} else if c.savesContent(arguments) {
-		planned.clients, planned.isAwaited = c.opens.ListOtherPushReceivers(c.client, c.current.file), true
+		planned.clients, planned.isAwaited = c.opens.ListOtherPushReceivers(c.client, c.current.file, openstate.ShareBoth), true
 	}
 	if len(planned.clients) == 0 {
 		return
@@ -69,6 +71,19 @@ func (c *compound) startPushes() (ends []<-chan struct{}) {
 		}
 	}
 	return ends
+}
+
+func awaitPushes(ends []<-chan struct{}) {
+	for _, end := range ends {
+		<-end
+	}
+}
+
+// announceTruncate lets the other mounts that write a file hold their next writes back. If the truncate fails, call cancel to release them.
+func (c *compound) announceTruncate(file object.FileID) (cancel func()) {
+	writers := c.opens.ListOtherPushReceivers(c.client, file, openstate.ShareWrite)
+	awaitPushes(c.pusher.PushVersion(writers, coherence.FileVersion{File: file, AnnouncesTruncate: true}))
+	return func() { c.pusher.PushVersion(writers, coherence.FileVersion{File: file}) }
 }
 
 // sendPushes is a cachelease.PushFunc. It withholds each version that a GETATTR of client would not reveal.

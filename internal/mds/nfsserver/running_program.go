@@ -24,9 +24,7 @@ func (c *compound) retryBusyProgram(file object.FileID, attempt func() error) er
 		if !errors.Is(err, openstate.ErrProgramBusy) || delay > maxBusyProgramDelay {
 			return err
 		}
-		for _, pushEnd := range c.pusher.PushVersion(c.opens.ListOtherPushReceivers(c.client, file), coherence.FileVersion{File: file}) {
-			<-pushEnd
-		}
+		awaitPushes(c.pusher.PushVersion(c.opens.ListOtherPushReceivers(c.client, file, openstate.ShareBoth), coherence.FileVersion{File: file}))
 		if !contexttime.Sleep(c.ctx, delay) {
 			return c.ctx.Err()
 		}

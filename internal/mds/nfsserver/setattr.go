@@ -153,6 +153,14 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 		// return would end in a recall timeout. It gets NFS4ERR_DELAY instead.
 		cancel()
 	}
+	if size != nil {
+		cancelAnnouncement := c.announceTruncate(file)
+		defer func() {
+			if err != nil {
+				cancelAnnouncement()
+			}
+		}()
+	}
 	_, err = c.layouts.SetAttributes(ctx, c.client, file, size, c.addReplayRecord, func(inode *namespace.Inode) error {
 		err := c.namespace.ApplyAttributes(c.credentials, inode, changes)
 		if err == nil && size != nil && *size < inode.Size {

@@ -20,6 +20,8 @@ const (
 // FileVersion describes the content of a file after a durable change.
 type FileVersion struct {
 	File object.FileID
+	// AnnouncesTruncate precedes a truncate, so that a client can keep its own writes apart from it. A version follows.
+	AnnouncesTruncate bool
 	// Change is 0 if the other fields are unknown, so that the client must fetch them.
 	Change, Size uint64
 	// ModifyTime and ChangeTime are in Unix nanoseconds.
@@ -29,6 +31,7 @@ type FileVersion struct {
 // CodeXDR implements xdr.Value.
 func (v *FileVersion) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.File)
+	xdr.Bool(c, &v.AnnouncesTruncate)
 	xdr.Uint64(c, &v.Change)
 	xdr.Uint64(c, &v.Size)
 	xdr.Int64(c, &v.ModifyTime)
