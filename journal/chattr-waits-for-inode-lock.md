@@ -13,3 +13,5 @@ The independent test of this fix found the same hang in `file_setattr`, which is
 
 **Open for untraced callers**, whose OPEN looks like any other. `client/seek-beside-cached-appender-stalls` and `client/untraced-chattr-after-truncate-hangs` are the expected failures.
 The `chattr` program opens the file first, so it hangs only if the truncate falls between its two calls.
+
+**Later.** These scripts pass since [a redesign](pushed-file-versions.md).

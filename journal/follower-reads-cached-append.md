@@ -16,3 +16,5 @@ If the mount raises the size in between, readers find that data in place of anot
 
 **Test.** `client/follower-reads-cached-append-on-linux-6-1` failed 2 of 3 runs before, and passed 5 of 5 after.
 Later, at a load average of 100 on 32 cores, it failed 4 of 6 runs, so the fix is incomplete and the test is marked as an intermittent failure. The cause was not determined.
+
+**Later.** These scripts pass since [a redesign](cached-read-write-opens.md).

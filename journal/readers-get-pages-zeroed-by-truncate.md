@@ -29,3 +29,5 @@ about as many reads, and at worst half as many. Each cached read and fill stores
 - The waits need `/proc`. That for a reply whose thread sleeps for a page ends after 2 s.
 
 The first script passed 36 of 36 runs, 12 at a time on 6 shared cores. It stays an intermittent failure, because it can hit these cases. On that machine, it had also passed 10 of 10 before.
+
+**Later.** These scripts pass since [a redesign](pushed-file-versions.md).

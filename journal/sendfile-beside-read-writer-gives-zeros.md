@@ -1,4 +1,4 @@
-# `sendfile` gave zeros after a truncate beside an `O_RDWR` descriptor (open)
+# `sendfile` gave zeros after a truncate beside an `O_RDWR` descriptor
 
 **Found by** the independent test of the [fix for zeroed pages](readers-get-pages-zeroed-by-truncate.md).
 
@@ -12,3 +12,5 @@ Marking the rest of the page as outdated would also lose a store that follows a 
 
 **Tests.** `client/sendfile-beside-read-writer-gives-zeros` is the expected failure. `client/msync-during-truncated-page-drop-loses-store` failed 3 of 3 runs
 with that fix, and passed 3 of 3 without it.
+
+**Later.** These scripts pass since [a redesign](pushed-file-versions.md).

@@ -1,4 +1,4 @@
-# Releasing a shared lock saves no mapped stores (open)
+# Releasing a shared lock saves no mapped stores
 
 **Found by** the independent test of the clients: a worker stored through a mapping under a shared lock. The next exclusive holder read old bytes,
 and the late write-back undid its write.
@@ -8,4 +8,4 @@ and the late write-back undid its write.
 **Failed attempt.** Doing so for every owner passed the test, but [a reader's unlock then lost another process's data](shared-unlock-loses-direct-read.md).
 It was reverted, because storing under a shared lock is the rarer use.
 
-**Test.** `client/shared-unlock-skips-mapped-stores` is an expected failure.
+**Fix.** A [write-back that drops nothing](cached-read-write-opens.md). The test is `client/shared-unlock-skips-mapped-stores`.

@@ -1,0 +1,17 @@
+# `ETXTBSY` across hosts
+
+**Problem.** A write to a program that another host ran succeeded, and the process got the new bytes. The OPEN of an `exec` has the flag `__FMODE_EXEC`.
+
+| Option | Why not |
+|---|---|
+| A standard denial of writes | After an MDS restart it waits for every client's grace, up to 90 s. It also conflicts with the mount's own queued closes, and invalidates every other host's attributes. |
+| A callback that asks each opener whether it runs the file | For a silent host it would have to guess. |
+| A mark that is not durable | A writer could get in between a restart and the reclaim. |
+
+**Chosen:** a private, durable denial that spares its own client and refuses no reclaim. The mount keeps that open for the next `exec`, so a loop needs no request:
+4.0 to 5.5 ms for each run of `true`, against 3.8 to 5.0 ms before, on an overloaded machine.
+
+The kernel does not wait for RELEASE, and the mount keeps opens. So a conflict first causes a push, which ends the idle opens, and is tried again for 1.3 s.
+A dead host excludes writers until its lease ends. A plain open is not durable, so an `exec` between a restart and a writer's reclaim is not refused.
+
+**Tests.** `user/running-program-is-overwritten` and `client/running-program-excludes-writers`.
