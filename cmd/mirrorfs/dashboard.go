@@ -28,7 +28,8 @@ func newDashboardCommand(global *globalFlags) *cobra.Command {
 It listens only on loopback, and the URL holds a token that is valid for this run.
 To use it from another host, forward the port with ssh -L.
 
-While it runs, it records 24 hours of plots, events and the busiest users in --history-file.`,
+It shows 24 hours of plots, events and the busiest users. The metadata server records them at all
+times, and the command adds them to its own record in --history-file.`,
 		Example: "  mirrorfs dashboard --cluster demo",
 		Args:    cobra.NoArgs,
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, _ []string) error {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/dashboard"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/setup"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/activation"
@@ -105,5 +108,9 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 			NFSAddress: config.NFSListener.Addr().String(), AdminAddress: config.AdminListener.Addr().String(),
 		}}
 	}
+	// A member that does not lead forwards these calls.
+	operator := admin.NewClient(admin.ClientConfig{Addresses: []string{config.AdminListener.Addr().String()}, TLS: config.Key.ClientTLSConfig()})
+	defer operator.Close()
+	config.History = dashboard.NewRecorder(operator, filepath.Join(f.directory, "history.json"), config.Logger)
 	return ignoreShutdown(ctx, mds.Run(ctx, config))
 }

@@ -16,7 +16,8 @@ func newWaitCommand(global *globalFlags) *cobra.Command {
 		Use:   "wait",
 		Short: "Wait until every mirror is online and verified",
 		Long: `Wait until grace has ended, no verification or repair is pending, no file has an offline mirror
-or awaits a Linux host's flush, and every metadata member has caught up.
+or awaits a Linux host's flush, and every metadata member has caught up. Beside live writers, it does not wait
+for the verification of files that they close after all that.
 
 It also waits through a metadata server restart. After --timeout it fails and names what is pending.`,
 		Example: "  mirrorfs wait --cluster demo --timeout 90s",
@@ -30,6 +31,9 @@ It also waits through a metadata server restart. After --timeout it fails and na
 			status, err := operator.WaitUntilSafe(ctx)
 			if err != nil {
 				return err
+			}
+			if status.PendingVerificationCount > 0 {
+				return global.printLine(command, status, "Grace has ended, no repair is pending, and only newly closed files await verification.")
 			}
 			return global.printLine(command, status, "Grace has ended, and no verification or repair is pending.")
 		}),

@@ -19,10 +19,13 @@ type Backend interface {
 	StopChecks
 	Trash
 	ServerStates
+	History
 	// ExecuteIndirectCall serves a Linux host's call that a data server has refused.
 	ExecuteIndirectCall(ctx context.Context, call object.IndirectCall) (object.IndirectResult, error)
 	// ConfirmWrites returns the answer to each of a data server's queries.
 	ConfirmWrites(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error)
+	// ListVerifications returns the first files above after whose verification is pending, in ascending order.
+	ListVerifications(ctx context.Context, after object.FileID) ([]object.FileID, error)
 	// GetActivity returns the traffic counters and the head of the repair queue.
 	GetActivity(ctx context.Context) (Activity, error)
 	// GetUsage measures the load by client and by user, which takes up to a second, and lists locks.

@@ -24,6 +24,10 @@ func NewHandler(backend Backend) http.Handler {
 	registerCall(mux, confirmWritesPath, func(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
 		return backend.ConfirmWrites(ctx, queries)
 	})
+	registerCall(mux, listVerificationsPath, func(ctx context.Context, r request) ([]object.FileID, error) {
+		return backend.ListVerifications(ctx, r.File)
+	})
+	registerHistory(mux, backend)
 	registerCall(mux, getActivityPath, func(ctx context.Context, _ request) (Activity, error) {
 		return backend.GetActivity(ctx)
 	})

@@ -219,6 +219,8 @@ type DataServer struct {
 	IsWitnessed bool `json:"witnessed"`
 	// IsTimedOut is true if the server is dead only because of its outage and is not draining, so that it would get mirrors again after its return.
 	IsTimedOut bool `json:"timed_out"`
+	// TimeoutRemainingMS is the time until an offline server counts as dead and the repair of its idle files starts, or 0.
+	TimeoutRemainingMS int64 `json:"timeout_remaining_ms"`
 	// IsEmpty is true if the server is draining or dead and no file has a mirror on it.
 	IsEmpty bool `json:"empty"`
 }

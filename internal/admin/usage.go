@@ -101,9 +101,10 @@ func (c *Client) GetUsage(ctx context.Context) (Usage, error) {
 	return usage, err
 }
 
-func (u *Usage) addUserNames() {
+// NewUserNamer returns a function that sets the name that a user has on this host. It looks each one up once.
+func NewUserNamer() func(*User) {
 	nameByUID := map[uint32]string{}
-	addName := func(target *User) {
+	return func(target *User) {
 		if _, found := nameByUID[target.UID]; !found {
 			nameByUID[target.UID] = ""
 			if entry, err := user.LookupId(strconv.FormatUint(uint64(target.UID), 10)); err == nil {
@@ -112,6 +113,10 @@ func (u *Usage) addUserNames() {
 		}
 		target.Name = nameByUID[target.UID]
 	}
+}
+
+func (u *Usage) addUserNames() {
+	addName := NewUserNamer()
 	for index := range u.Users {
 		addName(&u.Users[index].User)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -42,8 +43,29 @@ func (c *Client) WaitUntilVerified(ctx context.Context) (Status, error) {
 
 // WaitUntilSafe is WaitUntilVerified that also waits for every metadata member to
 // catch up, and for the interrupted flushes of Linux hosts. Any one server may then stop.
+// It does not wait for the verifications that writers add once everything else is done.
 func (c *Client) WaitUntilSafe(ctx context.Context) (Status, error) {
-	return c.WaitForStatus(ctx, checkSafe)
+	return c.WaitForStatus(ctx, newSafetyCheck(ctx, c.ListVerifications))
+}
+
+// newSafetyCheck returns the check of WaitUntilSafe.
+func newSafetyCheck(ctx context.Context, listPage func(context.Context, object.FileID) ([]object.FileID, error)) func(Status) error {
+	watch, isWatchFinished := verificationWatch{listPage: listPage}, false
+	return func(status Status) error {
+		otherWork := status
+		otherWork.PendingVerificationCount = 0
+		err := checkSafe(status)
+		switch {
+		case checkSafe(otherWork) != nil:
+			watch, isWatchFinished = verificationWatch{listPage: listPage}, false // The end of grace adds verifications.
+		case err == nil || isWatchFinished:
+			return nil // status has followed the verifications, so it would show a repair that one has caused.
+		default:
+			// After a failure, as with an MDS of the previous release, only an empty queue ends the wait.
+			isWatchFinished, _ = watch.pollQueue(ctx)
+		}
+		return err
+	}
 }
 
 func checkSafe(status Status) error {

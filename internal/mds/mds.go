@@ -5,6 +5,7 @@ package mds
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -46,6 +47,13 @@ type Member struct {
 	RaftAddress  string
 }
 
+// HistoryRecorder records the dashboard's history.
+type HistoryRecorder interface {
+	// Run is called only while the member holds the lock of its directory.
+	Run(context.Context)
+	EncodeHistory() (json.RawMessage, error)
+}
+
 // Config describes one member. Run closes the listeners.
 type Config struct {
 	Directory string
@@ -71,6 +79,8 @@ type Config struct {
 	DeadServerTimeout time.Duration
 	// ExtraMirrorTimeout is how long a file keeps the extra mirrors that its readers no longer need.
 	ExtraMirrorTimeout time.Duration
+	// History may be nil.
+	History HistoryRecorder
 	// Monitoring receives the member's metrics and readiness. It may be nil.
 	Monitoring *monitoring.Endpoint
 	Logger     *slog.Logger
@@ -164,6 +174,9 @@ func Run(ctx context.Context, config Config) error {
 		n.leaderlessServer.serveCalls(admin.NewLeaderlessHandler(operator.LeaderlessBackend{Members: config.describeMembers(), Servers: n.leaderless}))
 	})
 	tasks.Go(func() { n.forwardDeclarations(runCtx) })
+	if config.History != nil {
+		tasks.Go(func() { config.History.Run(runCtx) })
+	}
 	tasks.Go(func() { n.nfsPort.acceptConnections(runCtx, config.NFSListener) })
 	tasks.Go(func() { n.newOperatorPort().acceptConnections(runCtx, config.Key.GuardListener(config.AdminListener)) })
 	for err == nil && ctx.Err() == nil {

@@ -47,6 +47,9 @@ func newOperatorServer(s *service) *operatorServer {
 		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(), Exports: s.exports,
 		Usage: &accounting.Sampler{Ledger: s.nfs.GetLedger(), TakeServerReports: s.registry.TakeUsageReports},
 	}
+	if s.config.History != nil {
+		backend.EncodeHistory = s.config.History.EncodeHistory
+	}
 	return &operatorServer{newHTTPServer(s.ctx, &s.config), backend}
 }
 

@@ -61,7 +61,7 @@ func TestDashboardFollowsRestartAndRepair(t *testing.T) {
 	require.NoError(t, cluster.StartNode("mds0"))
 	page.waitForText("grace", "4 of 6 clients done")
 	page.waitForText("grace", "sequencer-07")
-	page.waitForScript(`document.querySelector("#throughput rect")`)
+	page.waitForScript(`document.querySelector("#throughput .outage")`)
 
 	require.NoError(t, cluster.KillNode(lostServer))
 	runCommand(t, cluster, "set-server-state", lostServer, "dead")

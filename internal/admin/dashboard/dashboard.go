@@ -1,6 +1,6 @@
 // Package dashboard serves a read-only web page about a cluster. It runs outside
 // the metadata server (MDS) and polls the operator API, so its plots continue
-// through an MDS restart.
+// through an MDS restart. It takes the time in which it did not run from a Recorder in the MDS.
 package dashboard
 
 import (
@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
@@ -32,6 +33,7 @@ type Cluster interface {
 	GetStatus(ctx context.Context) (admin.Status, error)
 	GetActivity(ctx context.Context) (admin.Activity, error)
 	GetUsage(ctx context.Context) (admin.Usage, error)
+	GetHistory(ctx context.Context) (json.RawMessage, error)
 	ExplainFile(ctx context.Context, path string) (admin.Explanation, error)
 }
 
@@ -51,7 +53,9 @@ func New(cluster Cluster, historyPath string) (*Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Handler{token: rand.Text(), cluster: cluster, sampler: &sampler{cluster: cluster, historyPath: historyPath, history: loaded}}
+	h := &Handler{token: rand.Text(), cluster: cluster, sampler: &sampler{
+		cluster: cluster, getUsage: cluster.GetUsage, getMemberHistory: cluster.GetHistory, historyPath: historyPath, history: loaded,
+	}}
 	h.mux.Handle("GET /assets/", http.FileServerFS(assets))
 	h.mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(writer, request, assets, "assets/index.html")
@@ -116,5 +120,11 @@ func (h *Handler) getPeriod(request *http.Request) (any, error) {
 	if err != nil || span <= 0 {
 		return nil, fmt.Errorf("%w: parameter span is %q, expected a positive duration", admin.ErrBadRequest, text)
 	}
-	return h.sampler.getPeriod(span), nil
+	endMS := time.Now().UnixMilli()
+	if text := request.URL.Query().Get("end"); text != "" {
+		if endMS, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return nil, fmt.Errorf("%w: parameter end is %q, expected Unix milliseconds", admin.ErrBadRequest, text)
+		}
+	}
+	return h.sampler.getPeriod(endMS, span), nil
 }

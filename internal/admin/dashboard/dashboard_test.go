@@ -3,6 +3,7 @@ package dashboard
 import (
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -30,6 +31,10 @@ func (c *fakeCluster) GetActivity(context.Context) (admin.Activity, error) {
 }
 
 func (c *fakeCluster) GetUsage(context.Context) (admin.Usage, error) { return admin.Usage{}, c.err }
+
+func (c *fakeCluster) GetHistory(context.Context) (json.RawMessage, error) {
+	return nil, admin.ErrNotFound
+}
 
 func (c *fakeCluster) ExplainFile(_ context.Context, path string) (admin.Explanation, error) {
 	if path != secretPath {
@@ -76,7 +81,7 @@ func TestOutageKeepsLastStatus(t *testing.T) {
 	state := s.getState()
 	require.Equal(t, admin.ErrUnavailable.Error(), state.Error)
 	require.EqualValues(t, 4, state.Status.Term)
-	samples := s.getPeriod(recentSpan).Samples
+	samples := s.getPeriod(time.Now().UnixMilli(), recentSpan).Samples
 	require.Len(t, samples, 2)
 	require.True(t, samples[1].IsUnreachable)
 }

@@ -11,6 +11,8 @@ import (
 // event is a change that a poll has found.
 type event struct {
 	TimeMS int64 `json:"time_ms"`
+	// AfterMS is zero, unless the change can have happened at any time from then until TimeMS.
+	AfterMS int64 `json:"after_ms,omitempty"`
 	condition
 }
 
@@ -67,12 +69,12 @@ func describeServer(server admin.DataServer) condition {
 }
 
 // applyChanges copies current into c and returns the differences. A new subject in good condition is none.
-func (c conditions) applyChanges(timeMS int64, current conditions) (events []event) {
+func (c conditions) applyChanges(afterMS, timeMS int64, current conditions) (events []event) {
 	for _, subject := range slices.Sorted(maps.Keys(current)) {
 		next := current[subject]
 		previous, isKnown := c[subject]
 		if previous.Text != next.Text && (isKnown || next.Severity != admin.SeverityGood) {
-			events = append(events, event{timeMS, next})
+			events = append(events, event{timeMS, afterMS, next})
 		}
 		c[subject] = next
 	}

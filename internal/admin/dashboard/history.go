@@ -26,10 +26,19 @@ type history struct {
 	Events  []event  `json:"events"`
 	// Conditions reveals the changes that happen while no dashboard runs.
 	Conditions conditions `json:"conditions"`
+	Gaps       []gap      `json:"gaps"`
+	// PollTimeMS is the time of the last poll, and StatusTimeMS that of the last successful one.
+	PollTimeMS   int64 `json:"poll_time_ms"`
+	StatusTimeMS int64 `json:"status_time_ms"`
 }
 
-// period is the end of a history.
+func newHistory() *history { return &history{Format: historyFormat, Conditions: conditions{}} }
+
+// period is a part of a history.
 type period struct {
+	StartMS int64 `json:"start_ms"`
+	EndMS   int64 `json:"end_ms"`
+	Gaps    []gap `json:"gaps"`
 	// IntervalMS is the usual time between two samples.
 	IntervalMS int64    `json:"interval_ms"`
 	Samples    []sample `json:"samples"`
@@ -49,14 +58,19 @@ func loadHistory(path string) (*history, error) {
 		return nil, fmt.Errorf("%q is not a dashboard history: remove it, or select another file", path)
 	}
 	loaded.Format = historyFormat
+	if loaded.PollTimeMS == 0 {
+		loaded.inferGaps()
+	}
 	return loaded, nil
 }
+
+type timed interface{ getTimeMS() int64 }
 
 func (s sample) getTimeMS() int64 { return s.TimeMS }
 func (e event) getTimeMS() int64  { return e.TimeMS }
 
 // selectSpan returns a copy of the items of the span that ends at endMS. It omits later ones, which a clock step leaves.
-func selectSpan[Item interface{ getTimeMS() int64 }](items []Item, endMS int64, span time.Duration) []Item {
+func selectSpan[Item timed](items []Item, endMS int64, span time.Duration) []Item {
 	return slices.DeleteFunc(append([]Item{}, items...), func(item Item) bool {
 		return item.getTimeMS() <= endMS-span.Milliseconds() || item.getTimeMS() > endMS
 	})
@@ -67,11 +81,22 @@ func (h *history) addSample(added sample, current conditions) (hasEvent bool) {
 	nowMS := added.TimeMS
 	h.Recent = selectSpan(append(h.Recent, added), nowMS, recentSpan)
 
-	previousMinuteEndMS := time.UnixMilli(nowMS).Truncate(time.Minute).UnixMilli() - 1
+	previousMinuteEndMS := truncateToMinute(nowMS) - 1
 	currentMinute := selectSpan(h.Recent, nowMS, time.Duration(nowMS-previousMinuteEndMS)*time.Millisecond)
 	h.Minutes = append(selectSpan(h.Minutes, previousMinuteEndMS, historySpan), mergeSamples(currentMinute))
 
-	events := h.Conditions.applyChanges(nowMS, current)
+	if nowMS-h.PollTimeMS > maxPollDistanceMS {
+		h.Gaps = append(h.Gaps, gap{h.PollTimeMS, nowMS})
+	}
+	h.Gaps = selectSpan(h.Gaps, nowMS, historySpan)
+	var afterMS int64
+	if nowMS-h.StatusTimeMS > maxPollDistanceMS {
+		afterMS = max(h.StatusTimeMS, 1)
+	}
+	if h.PollTimeMS = nowMS; !added.IsUnreachable {
+		h.StatusTimeMS = nowMS
+	}
+	events := h.Conditions.applyChanges(afterMS, nowMS, current)
 	h.Events = takeLast(selectSpan(append(h.Events, events...), nowMS, historySpan), maxEventCount)
 	return len(events) > 0
 }
@@ -79,10 +104,14 @@ func (h *history) addSample(added sample, current conditions) (hasEvent bool) {
 func (h *history) selectPeriod(endMS int64, span time.Duration) period {
 	interval := sampleInterval
 	samples := h.Recent
-	if span > recentSpan {
+	startMS := endMS - span.Milliseconds()
+	if startMS < h.PollTimeMS-(recentSpan+sampleInterval).Milliseconds() {
 		interval = time.Minute
 		samples = h.Minutes
 	}
 	samples = selectSpan(samples, endMS, span)
-	return period{IntervalMS: interval.Milliseconds(), Samples: samples, Events: selectSpan(h.Events, endMS, span), Users: rankUsers(findPeaks(samples))}
+	return period{
+		StartMS: startMS, EndMS: endMS, Gaps: h.listGaps(gap{startMS, endMS}),
+		IntervalMS: interval.Milliseconds(), Samples: samples, Events: selectSpan(h.Events, endMS, span), Users: rankUsers(findPeaks(samples)),
+	}
 }

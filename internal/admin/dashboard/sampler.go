@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,8 +39,11 @@ type state struct {
 
 // sampler polls the cluster and maintains the history.
 type sampler struct {
-	cluster     Cluster
-	historyPath string
+	cluster  Cluster
+	getUsage func(context.Context) (admin.Usage, error)
+	// getMemberHistory is nil in a member.
+	getMemberHistory func(context.Context) (json.RawMessage, error)
+	historyPath      string
 
 	mutex        sync.Mutex
 	state        state
@@ -53,10 +57,10 @@ func (s *sampler) getState() state {
 	return s.state
 }
 
-func (s *sampler) getPeriod(span time.Duration) period {
+func (s *sampler) getPeriod(endMS int64, span time.Duration) period {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.history.selectPeriod(time.Now().UnixMilli(), span)
+	return s.history.selectPeriod(endMS, span)
 }
 
 // run returns the result of a last save once ctx has ended.
@@ -81,7 +85,7 @@ func (s *sampler) run(ctx context.Context) error {
 func (s *sampler) pollUsage(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
 	defer cancel()
-	usage, err := s.cluster.GetUsage(ctx)
+	usage, err := s.getUsage(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state.Usage = nil
@@ -99,6 +103,9 @@ func (s *sampler) pollCluster(ctx context.Context, previous *reading) *reading {
 	var status admin.Status
 	if err == nil {
 		status, err = s.cluster.GetStatus(callContext)
+	}
+	if err == nil && s.catchUp(ctx, current.time) {
+		return nil // The member's history is newer than status.
 	}
 	if ctx.Err() != nil {
 		return nil // The end of the dashboard is no outage of the cluster.
@@ -127,6 +134,31 @@ func (s *sampler) pollCluster(ctx context.Context, previous *reading) *reading {
 	return current
 }
 
+// catchUp adds the active member's history, if the last status is older than the previous poll before pollTime.
+// It reports whether the history then extends beyond pollTime. After a failure, the page shows a gap.
+func (s *sampler) catchUp(ctx context.Context, pollTime time.Time) (isAhead bool) {
+	s.mutex.Lock()
+	isCurrent := pollTime.UnixMilli()-s.history.StatusTimeMS <= maxPollDistanceMS
+	s.mutex.Unlock()
+	if isCurrent || s.getMemberHistory == nil {
+		return false
+	}
+	member := newHistory()
+	if encoded, err := s.getMemberHistory(ctx); err != nil || json.Unmarshal(encoded, member) != nil {
+		return false
+	}
+	addName := admin.NewUserNamer()
+	for _, recorded := range slices.Concat(member.Recent, member.Minutes) {
+		for index := range recorded.Users {
+			addName(&recorded.Users[index].User)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.history.catchUp(member)
+	return s.history.PollTimeMS > pollTime.UnixMilli()
+}
+
 // addSample needs s.mutex.
 func (s *sampler) addSample(added sample, current conditions) {
 	if s.history.addSample(added, current) {
@@ -150,11 +182,17 @@ func (s *sampler) saveIfDue() {
 	}
 }
 
+func (s *sampler) encodeHistory() (json.RawMessage, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return json.Marshal(s.history)
+}
+
 func (s *sampler) saveHistory() error {
 	s.mutex.Lock()
 	s.nextSaveTime = time.Now().Add(saveInterval)
-	content, err := json.Marshal(s.history)
 	s.mutex.Unlock()
+	content, err := s.encodeHistory()
 	if err == nil {
 		err = durabledir.ReplaceFile(s.historyPath, 0o600, durabledir.WriteContent(content))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 )
@@ -32,12 +33,18 @@ func selectBusiestUsers(usage *admin.Usage) []userSample {
 	return users
 }
 
-// averageUsers returns the users with the highest mean load, or nil if no sample knows its users.
+// averageUsers returns the users with the highest mean load in a minute, or nil if no sample knows its users.
+// The part of the minute that samples do not cover counts as idle, or a short burst would outrank a long one.
 func averageUsers(samples []sample) []userSample {
 	known := slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.Users == nil })
 	if len(known) == 0 {
 		return nil
 	}
+	coveredMS := float32(sampleInterval.Milliseconds())
+	if count := len(known); count > 1 {
+		coveredMS = float32(known[count-1].TimeMS-known[0].TimeMS) * float32(count) / float32(count-1)
+	}
+	weight := min(1, coveredMS/float32(time.Minute.Milliseconds())) / float32(len(known))
 	meanByUID := map[uint32]userSample{}
 	for uid, peak := range findPeaks(known) {
 		meanByUID[uid] = userSample{User: peak.User, Client: peak.Client}
@@ -45,8 +52,8 @@ func averageUsers(samples []sample) []userSample {
 	for _, s := range known {
 		for _, user := range s.Users {
 			mean := meanByUID[user.UID]
-			mean.OperationsPerSecond += user.OperationsPerSecond / float32(len(known))
-			mean.BytesPerSecond += user.BytesPerSecond / float32(len(known))
+			mean.OperationsPerSecond += user.OperationsPerSecond * weight
+			mean.BytesPerSecond += user.BytesPerSecond * weight
 			meanByUID[user.UID] = mean
 		}
 	}

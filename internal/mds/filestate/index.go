@@ -206,6 +206,11 @@ func (t *Table) ScanPending(priority Priority, visit func(object.FileID) bool) e
 	return t.scanFiles(records.MakeKey(records.PrefixPending, uint64(priority)), visit)
 }
 
+// ListVerifications returns up to limit files above after whose verification is pending, in ascending order.
+func (t *Table) ListVerifications(after object.FileID, limit int) ([]object.FileID, error) {
+	return listFiles(t.leader, records.MakeKey(records.PrefixPending, uint64(PriorityVerification)), after, limit)
+}
+
 // ScanStore visits the files that have a mirror on store until visit returns false.
 func (t *Table) ScanStore(store object.StoreID, visit func(object.FileID) bool) error {
 	return t.scanFiles(records.MakeKey(records.PrefixStoreMirror, uint64(store)), visit)

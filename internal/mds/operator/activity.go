@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
@@ -34,6 +36,20 @@ func (b *Backend) GetActivity(ctx context.Context) (admin.Activity, error) {
 		}
 	}
 	return activity, b.finishCall(ctx, err)
+}
+
+// GetHistory implements admin.Backend.
+func (b *Backend) GetHistory(context.Context) (json.RawMessage, error) {
+	if b.EncodeHistory == nil {
+		return nil, fmt.Errorf("member %d records no history: %w", b.MemberID, admin.ErrNotFound)
+	}
+	return b.EncodeHistory()
+}
+
+// ListVerifications implements admin.Backend.
+func (b *Backend) ListVerifications(ctx context.Context, after object.FileID) ([]object.FileID, error) {
+	files, err := b.Files.ListVerifications(after, admin.VerificationPageLength)
+	return files, b.finishCall(ctx, err)
 }
 
 // findPath returns nil for a file without a link.

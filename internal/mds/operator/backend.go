@@ -3,6 +3,7 @@ package operator
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"syscall"
@@ -44,6 +45,8 @@ type Backend struct {
 	Exports      *exporttable.Table
 	Opens        *openstate.Table
 	Trash        *trash.Collector
+	// EncodeHistory is nil if this member records no history.
+	EncodeHistory func() (json.RawMessage, error)
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.
 	AwaitInvalidations func()
 }

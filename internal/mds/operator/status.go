@@ -113,6 +113,7 @@ func (b *Backend) listDataServers() (servers []admin.DataServer, err error) {
 			view.State = recovery.ServerUp
 		}
 		server := describeServer(view)
+		server.TimeoutRemainingMS = b.Registry.GetRemainingTimeout(view).Milliseconds()
 		if view.IsEvacuated() {
 			if server.IsEmpty, err = b.Files.IsStoreEmpty(view.Store); err != nil {
 				return nil, err

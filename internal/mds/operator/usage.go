@@ -27,6 +27,12 @@ func (b *Backend) GetUsage(ctx context.Context) (admin.Usage, error) {
 	return usage, b.finishCall(ctx, nil)
 }
 
+// GetUserLoads implements admin.Backend.
+func (b *Backend) GetUserLoads(ctx context.Context) (admin.Usage, error) {
+	sample := b.Usage.TakeSample()
+	return admin.Usage{Users: listUsers(sample, rankOwners(sample))}, b.finishCall(ctx, nil)
+}
+
 // rankOwners returns the busiest owner first.
 func rankOwners(sample *accounting.Sample) (owners []accounting.Owner) {
 	weightByOwner := make(map[accounting.Owner]float64, len(sample.LoadByOwner))

@@ -1,6 +1,10 @@
 package serverregistry
 
-import "time"
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+)
 
 // offlineRecordInterval is the part of an outage that a change of leader can lose.
 const offlineRecordInterval = time.Second
@@ -18,4 +22,12 @@ func (s *server) recordOutage(cause error) {
 	if record.OfflineDuration <= s.registry.config.DeadTimeout && duration-record.OfflineDuration >= offlineRecordInterval {
 		record.OfflineDuration = duration
 	}
+}
+
+// GetRemainingTimeout returns the time until the server of view counts as dead because of its outage, or zero if it will not.
+func (r *Registry) GetRemainingTimeout(view *View) time.Duration {
+	if view.State != recovery.ServerDown || view.Policy == PolicyMaintenance {
+		return 0
+	}
+	return max(0, r.config.DeadTimeout-time.Since(view.DownTime))
 }

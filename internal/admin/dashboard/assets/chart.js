@@ -1,12 +1,17 @@
-// Plots samples as an SVG line chart. An unknown value is a gap, an outage is shaded, and an event is a vertical line.
+// Plots samples as an SVG line chart. An unknown value is a gap, outages and unrecorded times are shaded, and an event is a
+// vertical line. The legend shows the sample under the pointer, and a drag dispatches a "zoom" event with its times.
 import { createElement, setContent } from "./elements.js";
-import { escapeName, formatClock } from "./format.js";
+import { escapeName, formatDateTime } from "./format.js";
 
 const height = 160;
 const margin = { left: 72, right: 4, top: 8, bottom: 20 };
 const gridIntervalCount = 4;
 const minimumSpanMs = 30_000;
+const minimumDragWidth = 8;
 const maxPollDurationMs = 3000;
+
+// The x coordinates of the pointer and of the start of its drag, by the id of a chart. They outlast a refresh.
+const pointerById = new Map();
 
 function createShape(tag, attributes, ...children) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -23,16 +28,20 @@ function chooseGridStep(maximum, base) {
 }
 
 // Each series has a label, a className and a getValue function, which returns null for an unknown value.
-export function renderChart(id, { samples, events, interval_ms: intervalMs }, { series, formatValue, base }) {
-  if (samples.length === 0) return;
+export function renderChart(id, period, options) {
+  const { samples, events, gaps, interval_ms: intervalMs, end_ms: endMs } = period;
+  // The axis omits the time before the first sample, so that a young cluster's plots are readable.
+  const startMs = Math.max(period.start_ms, Math.min(endMs - minimumSpanMs, (samples[0]?.time_ms ?? 0) - intervalMs));
+  const { series, formatValue, base } = options;
   const width = document.getElementById(id).clientWidth;
-  const latest = samples.at(-1);
-  const spanMs = Math.max(minimumSpanMs, latest.time_ms - samples[0].time_ms + intervalMs);
+  const plotWidth = width - margin.left - margin.right;
+  const spanMs = endMs - startMs;
   const step = chooseGridStep(Math.max(0, ...samples.flatMap((sample) => series.map(({ getValue }) => getValue(sample) ?? 0))), base);
-  // No sample exists for the time in which no dashboard ran.
+  // No sample exists for the time in which nothing recorded.
   const followsPrevious = (index) => index > 0 && samples[index].time_ms - samples[index - 1].time_ms <= intervalMs + maxPollDurationMs;
   const bottom = height - margin.bottom;
-  const toX = (timeMs) => width - margin.right - (width - margin.left - margin.right) * (latest.time_ms - timeMs) / spanMs;
+  const toX = (timeMs) => margin.left + plotWidth * Math.max(0, timeMs - startMs) / spanMs;
+  const toTime = (x) => Math.round(startMs + spanMs * Math.min(1, Math.max(0, (x - margin.left) / plotWidth)));
   const toY = (value) => bottom - (bottom - margin.top) * value / (step * gridIntervalCount);
 
   const chart = createShape("svg", { class: "chart", height, role: "img", "aria-label": `Plot of ${id}` });
@@ -42,20 +51,22 @@ export function renderChart(id, { samples, events, interval_ms: intervalMs }, { 
       createShape("line", { x1: margin.left, x2: width - margin.right, y1: y, y2: y }),
       createShape("text", { x: margin.left - 8, y: y + 4, "text-anchor": "end" }, formatValue(index * step)));
   }
-  ["end", "middle", "start"].forEach((anchor, index) => {
-    const timeMs = latest.time_ms - index * spanMs / 2;
-    chart.append(createShape("text", { x: toX(timeMs), y: height - 4, "text-anchor": anchor }, formatClock(timeMs)));
+  ["end", "start"].forEach((anchor, index) => {
+    const timeMs = endMs - index * spanMs;
+    chart.append(createShape("text", { class: "time", x: toX(timeMs), y: height - 4, "text-anchor": anchor }, formatDateTime(timeMs)));
   });
+  const shadeRange = (className, fromMs, toMs, title) => chart.append(createShape("rect",
+    { class: className, x: toX(fromMs), y: margin.top, width: toX(toMs) - toX(fromMs), height: bottom - margin.top }, createShape("title", {}, title)));
+  for (const gap of gaps) shadeRange("unrecorded", gap.start_ms, gap.end_ms, "Not recorded");
   samples.forEach((sample, index) => {
     if (!sample.unreachable) return;
-    const x = toX(followsPrevious(index) ? samples[index - 1].time_ms : sample.time_ms - intervalMs);
-    chart.append(createShape("rect", { x, y: margin.top, width: toX(sample.time_ms) - x, height: bottom - margin.top },
-      createShape("title", {}, "The metadata server was unreachable.")));
+    shadeRange("outage", followsPrevious(index) ? samples[index - 1].time_ms : sample.time_ms - intervalMs, sample.time_ms, "The metadata server was unreachable.");
   });
-  for (const event of events.filter(({ time_ms: timeMs }) => timeMs >= latest.time_ms - spanMs)) {
+  // An event without an exact time has no place on the axis.
+  for (const event of events.filter(({ after_ms: afterMs }) => !afterMs)) {
     const x = toX(event.time_ms);
     chart.append(createShape("line", { class: `event ${event.severity}`, x1: x, x2: x, y1: margin.top, y2: bottom },
-      createShape("title", {}, `${formatClock(event.time_ms)} ${escapeName(event.text)}`)));
+      createShape("title", {}, `${formatDateTime(event.time_ms)} ${escapeName(event.text)}`)));
   }
   for (const { getValue, className } of series) {
     const values = samples.map(getValue);
@@ -66,7 +77,47 @@ export function renderChart(id, { samples, events, interval_ms: intervalMs }, { 
     });
     chart.append(createShape("path", { class: className, d: commands.join("") }));
   }
-  const legend = series.map(({ getValue, label, className }) =>
-    createElement("span", className, `${label} `, createElement("b", "", getValue(latest) === null ? "–" : formatValue(getValue(latest)))));
+
+  const pointer = pointerById.get(id);
+  const shownTimeMs = pointer ? toTime(pointer.x) : endMs;
+  const getDistance = (sample) => Math.abs(sample.time_ms - shownTimeMs);
+  const [shown] = samples.filter((sample) => getDistance(sample) <= intervalMs + maxPollDurationMs).sort((a, b) => getDistance(a) - getDistance(b));
+  if (pointer) {
+    const x = toX(shownTimeMs);
+    chart.append(
+      createShape("line", { class: "cursor", x1: x, x2: x, y1: margin.top, y2: bottom }),
+      createShape("text", { class: "cursor", x: margin.left + 4, y: margin.top + 12 }, formatDateTime(shown?.time_ms ?? shownTimeMs)));
+    if (pointer.dragX !== undefined) shadeRange("selection", ...listDraggedTimes(pointer, toTime), "Zoom");
+  }
+  const legend = series.map(({ getValue, label, className }) => {
+    const value = shown ? getValue(shown) : null;
+    return createElement("span", className, `${label} `, createElement("b", "", value === null ? "–" : formatValue(value)));
+  });
   setContent(id, chart, createElement("div", "legend", ...legend));
+  trackPointer(id, toTime, () => renderChart(id, period, options));
+}
+
+const listDraggedTimes = ({ x, dragX }, toTime) => [toTime(Math.min(x, dragX)), toTime(Math.max(x, dragX))];
+
+// The handlers are on the container, because each refresh replaces the chart.
+function trackPointer(id, toTime, renderAgain) {
+  const container = document.getElementById(id);
+  const getX = (event) => event.clientX - container.getBoundingClientRect().left;
+  const setPointer = (pointer) => {
+    pointerById.set(id, pointer);
+    renderAgain();
+  };
+  container.onpointermove = (event) => setPointer({ ...pointerById.get(id), x: getX(event) });
+  container.onpointerleave = () => setPointer(undefined);
+  container.onpointerdown = (event) => {
+    container.setPointerCapture(event.pointerId);
+    setPointer({ x: getX(event), dragX: getX(event) });
+  };
+  container.onpointerup = (event) => {
+    const pointer = { ...pointerById.get(id), x: getX(event) };
+    setPointer({ x: pointer.x });
+    if (Math.abs(pointer.x - pointer.dragX) >= minimumDragWidth) {
+      container.dispatchEvent(new CustomEvent("zoom", { bubbles: true, detail: listDraggedTimes(pointer, toTime) }));
+    }
+  };
 }

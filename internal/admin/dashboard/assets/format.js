@@ -3,6 +3,7 @@
 export const formatNumber = (value) => value.toLocaleString("en", value < 100 ? { maximumSignificantDigits: 3 } : { maximumFractionDigits: 0 });
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatClock = (time) => new Date(time).toLocaleTimeString("en-GB");
+export const formatDateTime = (time) => `${new Date(time).toLocaleDateString("en", { month: "short", day: "numeric" })} ${formatClock(time)}`;
 
 export function formatTimestamp(time) {
   const date = new Date(time);

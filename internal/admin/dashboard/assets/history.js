@@ -1,7 +1,7 @@
 // Renders the plots, the busiest users and the events of the selected period.
 import { renderChart } from "./chart.js";
 import { createElement, createNote, createTable, setContent } from "./elements.js";
-import { escapeName, formatByteRate, formatClock, formatNumber, formatRate, formatUser } from "./format.js";
+import { escapeName, formatByteRate, formatDateTime, formatDuration, formatNumber, formatRate, formatUser } from "./format.js";
 
 const userClassNames = ["blue", "teal", "warning", "purple", "gray"];
 const byteAxis = { base: 2, formatValue: formatByteRate };
@@ -33,6 +33,12 @@ const chartsById = {
   },
 };
 
+// Makes statement only for the time that was recorded.
+function describeAbsence(statement, isAllUnknown, isPartUnknown) {
+  if (isAllUnknown) return createNote("Nothing was recorded in this period.");
+  return createNote(`${statement} in ${isPartUnknown ? "the recorded part of " : ""}this period.`);
+}
+
 function renderUsers(period) {
   const { users } = period;
   const listSeries = (key) => users.map((user, index) => ({
@@ -42,20 +48,29 @@ function renderUsers(period) {
   renderChart("user-throughput", period, { ...byteAxis, series: listSeries("bytes_per_second") });
   renderChart("user-operations", period, { ...operationAxis, series: listSeries("operations_per_second") });
   const rows = users.map((user) => [
-    formatUser(user), formatClock(user.time_ms), formatRate(user.operations_per_second), formatByteRate(user.bytes_per_second), escapeName(user.client),
+    formatUser(user), formatDateTime(user.time_ms), formatRate(user.operations_per_second), formatByteRate(user.bytes_per_second), escapeName(user.client),
   ]);
-  setContent("busiest-users", rows.length > 0 ? createTable(["User", "Time", "Operations", "Bytes", "Client"], rows) : createNote("No user was active."));
+  const isUnknown = (sample) => !sample.users;
+  const note = describeAbsence("No user was active", period.samples.every(isUnknown), period.gaps.length > 0 || period.samples.some(isUnknown));
+  setContent("busiest-users", rows.length > 0 ? createTable(["User", "Time", "Operations", "Bytes", "Client"], rows) : note);
 }
 
-function renderEvents(events) {
+function formatEventTime(event, startMs) {
+  if (!event.after_ms) return formatDateTime(event.time_ms);
+  return event.after_ms < startMs ? `before ${formatDateTime(event.time_ms)}` : `${formatDateTime(event.after_ms)} to ${formatDateTime(event.time_ms)}`;
+}
+
+function renderEvents({ events, samples, gaps, start_ms: startMs }) {
   const items = events.toReversed().map((event) => createElement("li", event.severity,
-    createElement("span", "secondary", formatClock(event.time_ms)),
+    createElement("span", "secondary", formatEventTime(event, startMs)),
     createElement("span", "", escapeName(event.text), " ", createElement("span", "secondary", event.detail ?? ""))));
-  setContent("events", items.length > 0 ? createElement("ol", "timeline", ...items) : createNote("No event in this period."));
+  setContent("events", items.length > 0 ? createElement("ol", "timeline", ...items) : describeAbsence("No event", samples.length === 0, gaps.length > 0));
 }
 
 export function renderPeriod(period) {
   for (const [id, chart] of Object.entries(chartsById)) renderChart(id, period, chart);
   renderUsers(period);
-  renderEvents(period.events);
+  renderEvents(period);
+  const unrecordedMs = period.gaps.reduce((total, gap) => total + gap.end_ms - gap.start_ms, 0);
+  setContent("gaps", unrecordedMs > 0 ? `Not recorded: ${formatDuration(unrecordedMs)}` : "");
 }

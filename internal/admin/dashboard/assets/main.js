@@ -9,6 +9,9 @@ const refreshIntervalMs = 1000;
 const requestTimeoutMs = 5000;
 // A long period is large and changes slowly, so it is fetched only this many times for each of its samples.
 const fetchesPerSample = 6;
+const minimumZoomMs = 10_000;
+
+const spanSelector = document.getElementById("span");
 
 let shownPeriod = null;
 let nextPeriodTimeMs = 0;
@@ -33,11 +36,23 @@ function showError(message, isStale) {
   document.body.classList.toggle("stale", isStale);
 }
 
+// The query of the URL holds the period, so that it survives a reload. Only a zoom has an end.
+function getPeriodQuery() {
+  const query = new URLSearchParams(location.search);
+  if (!query.has("span")) query.set("span", spanSelector.options[0].value);
+  return query;
+}
+
+function selectPeriod(query) {
+  history.replaceState(null, "", `?${query}${location.hash}`);
+  spanSelector.value = query.has("end") ? "zoom" : query.get("span");
+  nextPeriodTimeMs = 0;
+}
+
 async function refreshPeriod() {
-  const selector = document.getElementById("span");
-  const span = selector.value;
-  const period = await fetchJson(`history?span=${span}`);
-  if (span !== selector.value) return;
+  const query = String(getPeriodQuery());
+  const period = await fetchJson(`history?${query}`);
+  if (query !== String(getPeriodQuery())) return;
   nextPeriodTimeMs = performance.now() + period.interval_ms / fetchesPerSample;
   shownPeriod = period;
   renderPeriod(period);
@@ -82,10 +97,12 @@ document.getElementById("file-form").addEventListener("submit", (event) => {
 document.getElementById("repairs").addEventListener("click", (event) => {
   if (event.target instanceof HTMLButtonElement) selectFile(event.target.value);
 });
-document.getElementById("span").addEventListener("change", () => {
-  nextPeriodTimeMs = 0;
+spanSelector.addEventListener("change", () => selectPeriod(new URLSearchParams({ span: spanSelector.value })));
+document.addEventListener("zoom", ({ detail: [startMs, endMs] }) => {
+  selectPeriod(new URLSearchParams({ span: `${Math.max(endMs - startMs, minimumZoomMs, 2 * shownPeriod.interval_ms)}ms`, end: endMs }));
 });
 window.addEventListener("resize", () => {
   if (shownPeriod) renderPeriod(shownPeriod);
 });
+selectPeriod(getPeriodQuery());
 refreshPage();

@@ -4,10 +4,12 @@ import { escapeName, formatBytes, formatCount, formatDuration, formatNumber, for
 
 const usageWarningFraction = 0.85;
 const maxListedClientCount = 200;
+const maxNamedServerCount = 5;
 
 const sumValues = (items, key) => items.reduce((total, item) => total + item[key], 0);
 const selectTone = (isCritical, isWarning) => (isCritical && "critical") || (isWarning && "warning") || "";
 const isMemberHealthy = (member) => member.state === "leader" || member.state === "follower";
+const findNextTimeout = (servers) => servers.filter((server) => server.timeout_remaining_ms > 0).sort((a, b) => a.timeout_remaining_ms - b.timeout_remaining_ms)[0];
 
 export function setHealth(text, tone, detail) {
   document.getElementById("health").className = `badge ${tone}`;
@@ -15,8 +17,17 @@ export function setHealth(text, tone, detail) {
   setContent("health-detail", detail);
 }
 
+function nameFailedServers(status) {
+  const names = [
+    ...(status.members ?? []).filter((member) => member.state === "unreachable"),
+    ...(status.data_servers ?? []).filter((server) => !server.online && !server.empty),
+  ].map(({ name }) => escapeName(name));
+  const omittedCount = names.length - maxNamedServerCount;
+  return names.length === 0 ? [] : [`Offline: ${names.slice(0, maxNamedServerCount).join(", ")}${omittedCount > 0 ? ` and ${omittedCount} more` : ""}`];
+}
+
 function renderHealth(status, leaderName) {
-  setHealth(status.health.state || "Unknown", status.health.severity, (status.health.problems ?? []).join(" · "));
+  setHealth(status.health.state || "Unknown", status.health.severity, [...nameFailedServers(status), ...(status.health.problems ?? [])].join(" · "));
   setContent("identity", `${status.mds_address} · ${escapeName(leaderName)} · term ${status.term}`);
 }
 
@@ -28,12 +39,14 @@ function renderSummary(status, servers, writableCount) {
   const online = servers.filter((server) => server.online);
   const atRiskCount = status.repair.at_risk_file_count;
   const isFull = status.health.state === "Full";
+  const awaited = status.repair.offline_mirror_file_count > status.pending_repair_count && findNextTimeout(servers);
+  const repairDetail = awaited ? `more start in ${formatDuration(awaited.timeout_remaining_ms)}` : `${formatNumber(status.completed_repair_count)} completed this term`;
   setContent("summary",
     createTile("Raw capacity used", formatBytes(used), `of ${formatBytes(capacity)}`, selectTone(isFull, used > capacity * usageWarningFraction)),
     createTile("Writable data servers", `${writableCount} / ${servers.length}`, `${online.length} online, ${formatCount(sumValues(online, "object_count"), "object")}`,
       selectTone(isFull || status.health.state === "Cannot write", writableCount < servers.filter((server) => !server.empty).length)),
     createTile("Clients", formatNumber(status.client_count), formatCount(status.write_intent_count, "write intent")),
-    createTile("Pending repairs", formatNumber(status.pending_repair_count), `${formatNumber(status.completed_repair_count)} completed this term`),
+    createTile("Pending repairs", formatNumber(status.pending_repair_count), repairDetail),
     createTile("Files at risk", formatNumber(atRiskCount), "one complete mirror or none", atRiskCount > 0 ? "critical" : ""),
     createTile("Pending verifications", formatNumber(status.pending_verification_count), `${formatCount(status.pending_deletion_count, "deletion")} pending`));
 }
@@ -55,10 +68,18 @@ function renderGrace(status) {
     createElement("div", "badges", createElement("span", "secondary", "Missing:"), ...badges));
 }
 
+function describeEmptyQueue(status) {
+  const fileCount = status.repair.offline_mirror_file_count;
+  if (fileCount === 0) return "No repair is pending.";
+  const first = findNextTimeout(status.data_servers);
+  const start = first ? `starts in ${formatDuration(first.timeout_remaining_ms)}, unless ${escapeName(first.name)} returns` : "starts once a server is declared dead";
+  return `The repair of ${formatCount(fileCount, "file")} with an offline mirror ${start}.`;
+}
+
 function renderRepairs(status, queue) {
   const { backlog_bytes: backlog, bytes_per_second: rate, remaining_ms: remainingMs } = status.repair;
   if (status.pending_repair_count === 0) {
-    setContent("repair-progress", `No repair is pending. ${formatBytes(status.repair_bytes_copied)} copied this term.`);
+    setContent("repair-progress", `${describeEmptyQueue(status)} ${formatBytes(status.repair_bytes_copied)} copied this term.`);
     setContent("repairs");
     return;
   }
