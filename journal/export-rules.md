@@ -31,3 +31,9 @@ that the host may still use. Read handles have no owner, so all expire, but only
 - Refusing an open file that was moved out would also refuse its commit and its CLOSE. It stays reachable, without new rights.
 - A replay record covers only opcodes, so a replay's filehandles are checked too.
 - The Go client sends PUTROOTFH with RECLAIM_COMPLETE. With a removed root it could never have finished a recovery, so it now completes without one.
+
+## Runs
+
+On one busy machine, once each: `bench nightly` (20 clients, 1,000 writes/s, 15 s) beside about three rule changes a second, which closed its
+connections and expired its read handles, had no error and a longest stall of 53 ms. `bench tasks` on a confined mount had no error
+through a restart of all three members. The cost of the ancestor walk is not measured.

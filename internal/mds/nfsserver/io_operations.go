@@ -54,6 +54,10 @@ func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
 	if err := c.checkCachedSize(file, args.StateID); err != nil {
 		return nil, err
 	}
+	// A relayed host gets no layouts, so only this covers its files that stay open for days.
+	if err := c.recordAccess(file); err != nil {
+		return nil, err
+	}
 	if args.Offset >= object.MaxLength {
 		return &nfs4.ReadResult{EOF: true}, nil
 	}
