@@ -62,9 +62,7 @@ func (c *cluster) loseFencedMirror(content []byte, unsaved unsavedWrites) {
 	listener.setPartition(true, true)
 	harness.WaitUntil(t, "the MDS has lost ds0", func() bool { return !c.getServerStatus("ds0").IsOnline })
 	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
-	harness.WaitUntil(t, "the repair has a source", func() bool {
-		return slices.ContainsFunc(c.ExplainFile("file").History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
-	})
+	c.waitForSource("file")
 	if !unsaved.isEarly {
 		writeUnsaved()
 	}

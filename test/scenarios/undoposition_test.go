@@ -2,12 +2,19 @@ package scenarios
 
 import (
 	"bytes"
+	"errors"
+	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -58,9 +65,7 @@ func (c *cluster) requireUndoByPosition(isLinux bool, writes divergentWrites) {
 	c.applyToNodes(c.PauseNode, unfencedServer)
 	harness.WaitUntil(c.t, "the paused server is offline", func() bool { return !c.getServerStatus(unfencedServer).IsOnline })
 	require.NoError(c.t, c.Admin().EvictClient(c.newContext(), writerName))
-	harness.WaitUntil(c.t, "the repair has a source", func() bool {
-		return slices.ContainsFunc(c.ExplainFile("file").History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
-	})
+	c.waitForSource("file")
 	c.applyToNodes(c.KillNode, fencedServer)
 	c.applyToNodes(c.PauseNode, "mds0")
 	c.applyToNodes(c.ResumeNode, unfencedServer)
@@ -113,5 +118,72 @@ func TestSavedDataSurvivesArbitraryWriteOrder(t *testing.T) {
 		"scattered overwrites": {0, 4 * kibibyte, func(index int) bool { return index%2 == 0 }, selectAllWrites},
 		"late appends":         {savedFileSize, 8 * kibibyte, func(index int) bool { return index < 5 || index == 60 }, selectAllWrites},
 		"unaligned append":     {savedFileSize, 5000, func(index int) bool { return index != 2 }, selectAllWrites},
+	})
+}
+
+// getMirrorStatus asks the data server directly. A fence at epoch zero refuses nothing.
+func (c *cluster) getMirrorStatus(mirror admin.Mirror) object.Status {
+	server := c.getServerStatus(mirror.ServerName)
+	connection, err := control.Dial(c.newContext(), server.ControlAddress, c.Key().ClientTLSConfig())
+	require.NoError(c.t, err)
+	defer connection.Close()
+	reply, err := connection.Fence(c.newContext(), control.FenceRequest{
+		Header: control.Header{Term: c.GetStatus().Term, Boot: server.Boot},
+		Fences: []object.Fence{{Object: mirror.Object, Purpose: object.FenceToVerify, TruncateLength: object.NoTruncate}},
+	})
+	require.NoError(c.t, err)
+	return reply.Statuses[0]
+}
+
+// Both mirrors acknowledge a write whose commit is delayed until an undo and the loss of the other mirror have removed it.
+func TestRevokedWriterRepeatsAnUndoneWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, RecallTimeout: time.Hour})
+	listener := c.runPartitionableServer("ds0")
+	var dialer harness.Dialer
+	file, err := c.NewClient(client.Options{Name: "writer", DialContext: dialer.DialContext}).OpenFile(c.newContext(), "file", os.O_CREATE|os.O_WRONLY, 0o644)
+	require.NoError(t, err)
+	saveData := func(data []byte) error {
+		_, err := file.WriteAtContext(t.Context(), data, 0)
+		return errors.Join(err, file.SyncContext(t.Context()))
+	}
+	require.NoError(t, saveData([]byte("first")))
+	mirrorByServer := map[string]admin.Mirror{}
+	for _, mirror := range c.ExplainFile("file").Mirrors {
+		mirrorByServer[mirror.ServerName] = mirror
+	}
+	first := c.getMirrorStatus(mirrorByServer["ds1"])
+	// These writes stand for further ones of the writer that reach only one mirror.
+	writeOneMirror := func(name string) {
+		server := c.getServerStatus(name)
+		handle := filehandle.Handle{Object: mirrorByServer[name].Object, Epoch: first.WriteEpoch, Boot: server.Boot, Access: filehandle.AccessReadWrite}
+		c.WriteMirrors([]harness.Mirror{{Address: server.NFSAddress, Handle: filehandle.NewSigner(c.Key()).Sign(server.Store, handle)}}, 0, []byte(name))
+	}
+
+	dialer.Delay(c.MDSAddresses()...)
+	dialer.DelayReplies(c.MDSAddresses()...)
+	listener.setPartition(true, true)
+	saved := make(chan error, 1)
+	go func() { saved <- saveData([]byte("later")) }()
+	harness.WaitUntil(t, "ds1 has the write, and the MDS has lost ds0", func() bool {
+		return c.getMirrorStatus(mirrorByServer["ds1"]).Digest != first.Digest && !c.getServerStatus("ds0").IsOnline
+	})
+	writeOneMirror("ds1")
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
+	c.waitForSource("file")
+	writeOneMirror("ds0")
+	c.destroyDataServer("ds1")
+	listener.setPartition(false, false)
+	c.addDataServer()
+	c.requireIntact(contentByPath{"file": []byte("first")})
+
+	dialer.Restore(c.MDSAddresses()...)
+	require.NoError(t, <-saved)
+	c.requireIntact(contentByPath{"file": []byte("later")})
+}
+
+func (c *cluster) waitForSource(path string) {
+	harness.WaitUntil(c.t, "the repair has a source", func() bool {
+		return slices.ContainsFunc(c.ExplainFile(path).History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
 	})
 }
