@@ -8,12 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -25,16 +22,9 @@ const maxLayoutCount = 1 << 18
 type clientState struct {
 	mutex sync.Mutex
 	// storedIntents lists the files on which the client had an intent at the restart.
-	storedIntents  []object.FileID
-	isUndecided    atomic.Bool
-	fileByLayout   map[uint64]object.FileID
-	delayedFlushes flushbarrier.DelayedFlushes
-	// continuedFlushes has the open files whose flush may have outlived a mirrored layout. The value is that of isFlushConnecting.
-	continuedFlushes sync.Map
-	// layoutRecords maps the object.FileID of each layout of a Linux host to its layoutRecord.
-	layoutRecords    sync.Map
-	inherited        inheritedLayouts
-	inheritedRecalls singleflight.Group
+	storedIntents []object.FileID
+	isUndecided   atomic.Bool
+	fileByLayout  map[uint64]object.FileID
 	// returnedLayouts is the set of the IDs that a Linux host has returned within holdTimeout.
 	returnedLayouts sync.Map
 	// replayedCreates is the set of the files of RecordReplayedCreate, until the reclaim.
@@ -104,39 +94,6 @@ func (c *clientState) hasFault(file object.FileID, store object.StoreID) bool {
 	return now.Before(c.faultExpiryTimes[mirrorKey{file, store}]) || now.Before(c.avoidExpiryTimes[store])
 }
 
-func (c *clientState) recordFlushDelay(file object.FileID, isDelayed bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.delayedFlushes.RecordResult(time.Now(), file, isDelayed)
-}
-
-func (c *clientState) hasDelayedFlush() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.delayedFlushes.IsBlocking(time.Now())
-}
-
-func (c *clientState) setFlushContinuation(file object.FileID, isPossible bool) {
-	if isPossible {
-		c.continuedFlushes.Store(file, false)
-	} else {
-		c.continuedFlushes.Delete(file)
-	}
-}
-
-func (c *clientState) mayContinueFlush(file object.FileID) bool {
-	_, isPossible := c.continuedFlushes.Load(file)
-	return isPossible
-}
-
-func (c *clientState) recordConnectingFlush(file object.FileID) { c.continuedFlushes.Store(file, true) }
-
-// isFlushConnecting reports whether a recall has met a flush of file while that was connecting to its mirrors.
-func (c *clientState) isFlushConnecting(file object.FileID) bool {
-	value, _ := c.continuedFlushes.Load(file)
-	return value == true
-}
-
 func (c *clientState) hasReachedLayoutLimit() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -199,7 +156,7 @@ func (m *Manager) removeLayout(entry *filestate.Entry, client clientstate.Key) {
 	delete(entry.Layouts, client)
 	m.expireRevokedReservation(entry, client)
 	m.removeIndirectGrant(entry, client)
-	m.deleteLayoutRecord(client, entry.File.ID)
+	m.layoutRecords.DeleteLayout(client, entry.File.ID)
 	if layout.Returned != nil {
 		close(layout.Returned)
 	}

@@ -3,14 +3,16 @@ package layout
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"net/netip"
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -68,7 +70,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	// A Go writer returns its layout as soon as the recall arrives, and would lose its unsaved writes here.
 	isGoWriter := entry.File.IsHeldBy(client) && entry.File.Intent.UsesWriteBack
 	if hasLayoutStateID && !isGoWriter && isRecallStalled(findLayout(entry, client, args.StateID)) {
-		m.recordLostReturn(entry, client)
+		m.marks.RecordLostReturn(entry, client)
 		m.abandonLayout(entry, client)
 	}
 	if hasLayoutStateID && findLayout(entry, client, args.StateID) == nil {
@@ -101,9 +103,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	}
 	if args.IOMode == nfs4.IOModeReadWrite {
 		isFlushing := isLinux && !isInLinuxOpen
-		if isFlushing && m.getClient(client).isFlushConnecting(file) && findLayoutGrant(entry, client) == nil {
+		if isFlushing && m.marks.GetContinuation(client, file) == marks.ContinuesConnecting && flushquery.FindLayoutGrant(entry, client) == nil {
 			// One mirror makes the flush start again before it connects to any.
-			m.recordFlushResult(entry, client, nil)
+			m.marks.RecordFlushResult(entry, client, nil)
 			return m.grantIndirectLayout(ctx, entry, client)
 		}
 		if isLinux && m.isContended(entry, client) {
@@ -156,8 +158,8 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		if isFlushing && errors.Is(err, recovery.ErrMustWait) && m.isContended(entry, client) {
 			return m.divertFlush(ctx, entry, client)
 		} else if isFlushing {
-			m.recordFlushResult(entry, client, err)
-			if layout := entry.Layouts[client]; isWriteImpossible(err) && (layout == nil || !layout.HasWrite) {
+			m.marks.RecordFlushResult(entry, client, err)
+			if layout := entry.Layouts[client]; marks.IsWriteImpossible(err) && (layout == nil || !layout.HasWrite) {
 				// After such an error of its LAYOUTGET, an O_DIRECT write returns 0. Linux does report that of a WRITE.
 				entry.File.RecordRefusal(client)
 				return m.failFlush(entry, client)
@@ -218,7 +220,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		layout.AdvanceSequence()
 	}
 	if isLinux {
-		m.storeLayout(client, file, layout.ID, args.IOMode, &body)
+		m.layoutRecords.StoreLayout(client, file, layout.ID, args.IOMode, &body)
 	}
 	if linuxGrant != nil {
 		layout.LinuxGrant = linuxGrant
@@ -323,7 +325,7 @@ func (m *Manager) describeLayout(file object.FileID, locations []recovery.Locati
 	mirrors := make([]nfs4.Mirror, len(locations))
 	for index, location := range locations {
 		mirrors[index].DataServers = []nfs4.DataServer{{
-			DeviceID:    makeDeviceID(location.Store, location.Boot),
+			DeviceID:    layoutstate.MakeDeviceID(location.Store, location.Boot),
 			Efficiency:  topEfficiency - uint32(index),
 			FileHandles: []nfs4.FileHandle{m.signFileHandle(location, epoch, access, inode.Size)},
 			User:        user,
@@ -332,21 +334,10 @@ func (m *Manager) describeLayout(file object.FileID, locations []recovery.Locati
 	return nfs4.FlexFilesLayout{Mirrors: mirrors}, nil
 }
 
-// makeDeviceID names one run of a server, so that a device's address never changes.
-func makeDeviceID(store object.StoreID, boot object.BootID) (id nfs4.DeviceID) {
-	binary.BigEndian.PutUint64(id[:8], uint64(store))
-	binary.BigEndian.PutUint64(id[8:], uint64(boot))
-	return id
-}
-
-func parseDeviceID(id nfs4.DeviceID) (object.StoreID, object.BootID) {
-	return object.StoreID(binary.BigEndian.Uint64(id[:8])), object.BootID(binary.BigEndian.Uint64(id[8:]))
-}
-
 // GetDeviceInfo returns the address of a data server. It grants the requested
 // notifications, without which Linux drops the connection with its last layout.
 func (m *Manager) GetDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInfoResult, error) {
-	store, _ := parseDeviceID(args.DeviceID)
+	store, _ := layoutstate.ParseDeviceID(args.DeviceID)
 	endpoint, err := netip.ParseAddrPort(m.Registry.GetView(store).NFSAddress)
 	if err != nil {
 		return nil, nfs4.ErrNoEnt

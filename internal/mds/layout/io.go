@@ -9,6 +9,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/tails"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -104,16 +107,16 @@ func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file ob
 	endOffset := offset + uint64(len(data))
 	for deadline := time.Now().Add(holdTimeout); ; {
 		err := m.UpdateFile(file, func(entry *filestate.Entry) error {
-			defer trackPendingWrite(entry, filestate.PendingWrite{Offset: offset, EndOffset: endOffset})()
+			defer tails.TrackPendingWrite(entry, filestate.PendingWrite{Offset: offset, EndOffset: endOffset})()
 			err := m.writeOnce(ctx, entry, client, offset, data, isUnstable)
-			m.recordWriteResult(entry, client, err)
+			m.marks.RecordWriteResult(entry, client, err)
 			if isUnstable && errors.Is(err, recovery.ErrMustWait) && !errors.Is(err, errTailFrozen) {
 				entry.HiddenTail.RecordDelayedWrite(time.Now())
 			}
 			return err
 		})
 		if err == nil && !isUnstable {
-			return m.UpdateFile(file, func(entry *filestate.Entry) error { return m.awaitQueuedWrites(entry, endOffset) })
+			return m.UpdateFile(file, func(entry *filestate.Entry) error { return m.tails.AwaitQueuedWrites(entry, endOffset) })
 		}
 		if !errors.Is(err, recovery.ErrMustWait) || errors.Is(err, errTooManyWaiters) || time.Now().After(deadline) || ctx.Err() != nil {
 			return toStatus(err, nfs4.ErrDelay)
@@ -146,7 +149,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 		}
 		return err
 	})
-	if errors.Is(err, syscall.EAGAIN) && m.sleepUnlocked(entry, flushPollInterval) {
+	if errors.Is(err, syscall.EAGAIN) && m.SleepUnlocked(entry, flushPollInterval) {
 		return recovery.ErrMustWait
 	} else if err != nil {
 		return err
@@ -157,7 +160,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	layout.HasWrite, layout.CancelWrite = true, cancel
 	defer m.returnModes(entry, writer, nfs4.IOModeAny)
 
-	if dirty := findDirtyRange(entry, client); dirty != nil {
+	if dirty := marks.FindDirtyRange(entry, client); dirty != nil {
 		dirty.RecordServerWrite(object.Range{Offset: offset, Length: uint64(len(data))})
 	}
 	file.RecordChangedRange(offset, offset+uint64(len(data)))
@@ -165,7 +168,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	if err := m.writeMirrors(ctx, entry, writer, grant, offset, data); err != nil {
 		return err
 	}
-	m.recordTailWrite(entry, client, offset, offset+uint64(len(data)), isUnstable)
+	m.tails.RecordWrite(entry, client, offset, offset+uint64(len(data)), isUnstable)
 	_, err = m.recordWrite(file, offset+uint64(len(data)), uint64(len(data)), 0, nfs4.CommitBody{LastWrite: object.WritePosition{Epoch: grant.Epoch, Count: 1}})
 	return err
 }
@@ -185,7 +188,7 @@ func (m *Manager) writeMirrors(ctx context.Context, entry *filestate.Entry, writ
 	if err == nil && file.IsHeldBy(writer) && file.GrantEpoch == grant.Epoch {
 		receipts := make(nfs4.Receipts, len(sequences))
 		for index, location := range grant.Mirrors {
-			receipts[index] = nfs4.Receipt{Device: makeDeviceID(location.Store, location.Boot), Sequence: sequences[index]}
+			receipts[index] = nfs4.Receipt{Device: layoutstate.MakeDeviceID(location.Store, location.Boot), Sequence: sequences[index]}
 		}
 		if m.recordReceipts(entry, receipts) != nil {
 			return recovery.ErrMustWait
@@ -198,7 +201,7 @@ func (m *Manager) writeMirrors(ctx context.Context, entry *filestate.Entry, writ
 		var deviceErrors []nfs4.DeviceError
 		for _, failure := range mirrorErr.Failures {
 			location := grant.Mirrors[failure.MirrorIndex]
-			deviceErrors = append(deviceErrors, failure.ToDeviceError(makeDeviceID(location.Store, location.Boot)))
+			deviceErrors = append(deviceErrors, failure.ToDeviceError(layoutstate.MakeDeviceID(location.Store, location.Boot)))
 		}
 		m.recordReport(entry, writer, deviceErrors)
 	}

@@ -58,14 +58,15 @@ func (m *Manager) ReclaimLayout(client clientstate.Key, file object.FileID, args
 
 // CompleteReclaim gives the verdict on each intent that client had at the restart.
 func (m *Manager) CompleteReclaim(client clientstate.Key) {
-	m.discardInheritedLayouts(client)
+	m.layoutRecords.DiscardInheritedLayouts(client)
+	m.getClient(client).replayedCreates.Clear()
 	files := m.getClient(client).storedIntents
 	for _, file := range files {
 		m.notifyFile(file, func(entry *filestate.Entry) {
 			if !entry.File.IsHeldBy(client) {
 				return
 			}
-			m.suspectReclaimer(entry, client)
+			m.marks.SuspectReclaimer(entry, client)
 			if entry.File.CompleteReclaim(client) {
 				m.reclaimedIntentCount.Add(1)
 			} else {
@@ -98,12 +99,13 @@ func (m *Manager) ReleaseClient(client clientstate.Key) {
 		m.notifyFile(file, func(entry *filestate.Entry) { m.loseClient(entry, client) })
 	}
 	m.markDecided(client)
-	m.discardInheritedLayouts(client)
+	m.layoutRecords.RemoveHost(client)
+	m.marks.RemoveHost(client)
 	m.clients.Delete(client)
 }
 
 func (m *Manager) loseClient(entry *filestate.Entry, client clientstate.Key) {
-	m.loseLinuxWriter(entry, client)
+	m.marks.LoseWriter(entry, client)
 	m.removeLayout(entry, client)
 	if entry.File.LoseClient(client) {
 		m.recordUnreclaimedGrant(entry)
@@ -135,14 +137,12 @@ func (m *Manager) CheckExclusion(file object.FileID) error {
 
 // CloseFile ends what client still holds after its last open of file.
 func (m *Manager) CloseFile(client clientstate.Key, file object.FileID) {
-	if state, isKnown := m.clients.Load(client); isKnown {
-		state.(*clientState).setFlushContinuation(file, false)
-	}
+	m.marks.EndContinuation(client, file)
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return
 	}
-	m.closeMark(entry, client)
+	m.marks.CloseMark(entry, client)
 	layout := entry.Layouts[client]
 	if layout != nil {
 		m.recallUnlessUsed(client, file, layout)

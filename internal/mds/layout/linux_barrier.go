@@ -12,6 +12,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -27,7 +28,7 @@ var errTooManyWaiters = fmt.Errorf("%d requests of the client already wait for a
 func (m *Manager) awaitFlushes(ctx context.Context, entry *filestate.Entry, client clientstate.Key) error {
 	previous := map[object.Epoch]flushbarrier.Mirrors{}
 	for deadline := time.Now().Add(holdTimeout); !entry.Barrier.IsBlocking(client) && m.isReportExpected(entry, client, previous); {
-		if time.Now().After(deadline) || !m.sleepUnlocked(entry, flushPollInterval) {
+		if time.Now().After(deadline) || !m.SleepUnlocked(entry, flushPollInterval) {
 			return recovery.ErrMustWait
 		}
 	}
@@ -38,11 +39,11 @@ func (m *Manager) awaitFlushes(ctx context.Context, entry *filestate.Entry, clie
 // an interrupted flush, for which close does not wait. previous holds the mirrors' earlier answers.
 func (m *Manager) isReportExpected(entry *filestate.Entry, client clientstate.Key, previous map[object.Epoch]flushbarrier.Mirrors) bool {
 	for _, writer := range m.listLinuxWriters(entry) {
-		grant := findLinuxGrant(entry, writer)
+		grant := flushquery.FindGrant(entry, writer)
 		if writer == client || grant == nil {
 			continue
 		}
-		mirrors := m.queryFlush(entry, grant)
+		mirrors := m.flushes.QueryFlush(entry, grant)
 		isExpected := mirrors.IsReportExpected(previous[grant.Epoch])
 		previous[grant.Epoch] = mirrors
 		// Only the LAYOUTRETURN tells whether a recall has canceled a write.
@@ -92,13 +93,13 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 	}
 	err := m.queueChange(ctx, entry, client, waiter, attempt)
 	if err == nil && waiter != recovery.ServerWriter {
-		m.updateTail(entry, func() { entry.HiddenTail = flushbarrier.HiddenTail{} }) // It does not follow this change of the size.
+		m.tails.UpdateTail(entry, func() { entry.HiddenTail = flushbarrier.HiddenTail{} }) // It does not follow this change of the size.
 	}
 	switch {
 	case err != nil && isWrite:
 		entry.Barrier.PostponeMark(time.Now(), client)
 	case isWrite:
-		m.recordWriteBack(entry, client)
+		m.marks.RecordWriteBack(entry, client)
 	case errors.Is(err, recovery.ErrMustWait) && m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache):
 		entry.Barrier.RecordRefusedChange(time.Now(), client)
 	}
@@ -108,7 +109,7 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 // recordOwnFlush accounts for the flush that precedes a truncate by a Linux host, or a change of the mtime.
 func (m *Manager) recordOwnFlush(entry *filestate.Entry, client clientstate.Key) {
 	layout := entry.Layouts[client]
-	if findLayoutGrant(entry, client) != nil {
+	if flushquery.FindLayoutGrant(entry, client) != nil {
 		if layout.Returned != nil || layout.MayBeShared {
 			return
 		}
@@ -116,7 +117,7 @@ func (m *Manager) recordOwnFlush(entry *filestate.Entry, client clientstate.Key)
 		layout.IsFlushExcluded = true
 	}
 	if entry.Barrier.IsFlushedByChange(time.Now(), client) {
-		m.removeMark(entry, client)
+		m.marks.RemoveMark(entry, client)
 	}
 }
 
@@ -179,7 +180,7 @@ func (m *Manager) awaitMarks(ctx context.Context, entry *filestate.Entry, client
 		return nil
 	}
 	for writer, mark := range maps.Clone(entry.Barrier.Marks) {
-		m.examineSuspect(entry, writer, mark)
+		m.marks.ExamineSuspect(entry, writer, mark)
 	}
 	checkMarks := func() error {
 		switch {

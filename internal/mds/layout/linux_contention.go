@@ -6,6 +6,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -27,23 +28,11 @@ func (m *Manager) recordContention(entry *filestate.Entry) {
 }
 
 func (m *Manager) expireContention(entry *filestate.Entry, delay time.Duration) {
-	m.scheduleTask(entry, delay, func() {
+	m.ScheduleTask(entry, delay, func() {
 		if remaining := contentionTimeout - time.Since(entry.ContentionTime); remaining > 0 {
 			m.expireContention(entry, remaining)
 		} else {
 			entry.ContentionTime = time.Time{}
-		}
-	})
-}
-
-// scheduleTask runs task after delay with entry locked, unless the term has ended. The entry stays in memory until then.
-func (m *Manager) scheduleTask(entry *filestate.Entry, delay time.Duration, task func()) {
-	m.Files.Pin(entry)
-	time.AfterFunc(delay, func() {
-		if m.ctx.Err() == nil {
-			m.Files.Resume(entry)
-			defer m.Files.Unlock(entry)
-			task()
 		}
 	})
 }
@@ -109,7 +98,7 @@ func (m *Manager) divertFlush(ctx context.Context, entry *filestate.Entry, clien
 	if !m.isWithdrawn(client) {
 		m.recordContention(entry)
 	}
-	m.recordFlushResult(entry, client, nil)
+	m.marks.RecordFlushResult(entry, client, nil)
 	if m.canRefuseFlush(entry, client) {
 		return nil, nfs4.ErrLayoutUnavailable
 	}
@@ -125,7 +114,7 @@ func (m *Manager) RecordReplayedCreate(client clientstate.Key, file object.FileI
 func (m *Manager) CanDivertLostFlush(client clientstate.Key, file object.FileID) (canDivert bool) {
 	// Any layout of a replayed create was in the lost reply.
 	_, isNew := m.getClient(client).replayedCreates.Load(file)
-	if !isNew && m.hasInheritedWriteLayout(client, file) {
+	if !isNew && m.layoutRecords.HasInheritedWriteLayout(client, file) {
 		return false // The flush may have outlived that layout.
 	}
 	m.notifyFile(file, func(entry *filestate.Entry) {
@@ -143,7 +132,7 @@ func (m *Manager) failFlush(entry *filestate.Entry, client clientstate.Key) (*nf
 	} else if layout := entry.Layouts[client]; layout != nil && layout.Returned != nil {
 		return nil, nfs4.ErrRecallConflict
 	}
-	m.getClient(client).setFlushContinuation(entry.File.ID, false)
+	m.marks.EndContinuation(client, entry.File.ID)
 	server := nfs4.DataServer{FileHandles: []nfs4.FileHandle{{0}}, User: writerUser, Group: writerUser}
 	return m.grantWithoutIntent(entry, client, nfs4.FlexFilesLayout{Flags: nfs4.FlexFilesNoReadIO, Mirrors: []nfs4.Mirror{{DataServers: []nfs4.DataServer{server}}}}), nil
 }
@@ -156,7 +145,7 @@ func (m *Manager) grantWithoutIntent(entry *filestate.Entry, client clientstate.
 	} else {
 		layout.AdvanceSequence()
 	}
-	m.storeLayout(client, entry.File.ID, layout.ID, nfs4.IOModeReadWrite, &body)
+	m.layoutRecords.StoreLayout(client, entry.File.ID, layout.ID, nfs4.IOModeReadWrite, &body)
 	layout.GrantCount++
 	layout.GrantSequence = layout.Sequence
 	layouts := []nfs4.Layout{{Length: nfs4.LengthToEOF, IOMode: nfs4.IOModeReadWrite, FlexFiles: body}}
@@ -169,5 +158,5 @@ func (m *Manager) grantWithoutIntent(entry *filestate.Entry, client clientstate.
 // a layout, Linux loses that page and hangs. Its LAYOUTGET looks like any other, so until the host has
 // received a layout with one mirror, which makes such a flush start again, it is never refused.
 func (m *Manager) canRefuseFlush(entry *filestate.Entry, client clientstate.Key) bool {
-	return entry.Barrier.IndirectGrants[client] == nil && !m.getClient(client).mayContinueFlush(entry.File.ID)
+	return entry.Barrier.IndirectGrants[client] == nil && m.marks.GetContinuation(client, entry.File.ID) == marks.NoContinuation
 }

@@ -1,14 +1,14 @@
 package layout
 
 import (
-	"context"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -31,12 +31,12 @@ func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key
 	if layout := entry.Layouts[client]; layout != nil && layout.LinuxGrant != nil && layout.LinuxGrant.Epoch == granted.Epoch {
 		grant = layout.LinuxGrant
 	}
-	grant.IsRepeated = findLayoutGrant(entry, client) != nil
+	grant.IsRepeated = flushquery.FindLayoutGrant(entry, client) != nil
 	if grant.IsRepeated && entry.Layouts[client].HasRead {
-		m.markPossibleInterruption(entry, client) // Only a read layout lets two flushes of one mount ask at once.
+		m.marks.MarkPossibleInterruption(entry, client) // Only a read layout lets two flushes of one mount ask at once.
 	}
-	m.expediteSuspect(entry, client)
-	if dirty := findDirtyRange(entry, client); dirty != nil {
+	m.marks.ExpediteSuspect(entry, client)
+	if dirty := marks.FindDirtyRange(entry, client); dirty != nil {
 		dirty.RecordGrant(grant)
 	}
 	grant.Time = time.Now()
@@ -64,41 +64,13 @@ func setUser(body *nfs4.FlexFilesLayout, user uint32) {
 	}
 }
 
-// findLinuxGrant returns the write grant of client, from before a restart too, or nil unless it is a Linux host.
-func findLinuxGrant(entry *filestate.Entry, client clientstate.Key) *flushbarrier.Grant {
-	if grant := findLayoutGrant(entry, client); grant != nil {
-		return grant
-	}
-	file := entry.File
-	if !file.IsHeldBy(client) || !file.Intent.SavesWithoutCommit {
-		return nil
-	}
-	grant := &flushbarrier.Grant{Epoch: file.GrantEpoch}
-	for index := range file.Mirrors {
-		if mirror := &file.Mirrors[index]; mirror.ReceivesWrites() {
-			location := file.Locate(mirror)
-			if mirror.IsSuspect {
-				// The run that knew the flush has ended. The current one would show no interruption.
-				location.Boot = 0
-			}
-			grant.Locations = append(grant.Locations, location)
-		}
-	}
-	return grant
-}
-
-// queryFlush asks the mirrors of grant for their state, and tells them its policy. It unlocks entry meanwhile.
-func (m *Manager) queryFlush(entry *filestate.Entry, grant *flushbarrier.Grant) flushbarrier.Mirrors {
-	return m.sendFlushQueries(entry, grant, holdTimeout, false)
-}
-
 // queryCommittedWrites completes a layout commit of client up to end. It unlocks entry meanwhile.
 //
 // Linux commits a range once one mirror has synced it, so syncedEnd omits what another mirror is still receiving.
 // writeTime is the time of the last write in Unix nanoseconds, or zero if it is unknown. A commit of Linux
 // states none, and can follow much later.
 func (m *Manager) queryCommittedWrites(entry *filestate.Entry, client clientstate.Key, end uint64) (syncedEnd uint64, writeTime int64) {
-	grant := findLinuxGrant(entry, client)
+	grant := flushquery.FindGrant(entry, client)
 	if grant == nil {
 		return end, 0
 	}
@@ -110,24 +82,5 @@ func (m *Manager) queryCommittedWrites(entry *filestate.Entry, client clientstat
 }
 
 func (m *Manager) sendFlushQueries(entry *filestate.Entry, grant *flushbarrier.Grant, timeout time.Duration, announcesFence bool) flushbarrier.Mirrors {
-	return m.queryMirrors(entry, grant, timeout, control.FlushQuery{AnnouncesFence: announcesFence})
-}
-
-// queryMirrors sends query with the epoch and the policy of grant. It unlocks entry meanwhile.
-func (m *Manager) queryMirrors(entry *filestate.Entry, grant *flushbarrier.Grant, timeout time.Duration, query control.FlushQuery) flushbarrier.Mirrors {
-	query.Epoch, query.Policy = grant.Epoch, grant.Policy
-	m.Files.Suspend(entry)
-	defer m.Files.Resume(entry)
-	ctx, cancel := context.WithTimeout(m.ctx, timeout)
-	defer cancel()
-	mirrors := make(flushbarrier.Mirrors, len(grant.Locations))
-	var queries sync.WaitGroup
-	for index, location := range grant.Locations {
-		queries.Go(func() {
-			state, err := m.Registry.QueryFlush(ctx, location, query)
-			mirrors[index] = flushbarrier.Mirror{FlushState: state, IsUnreachable: err != nil}
-		})
-	}
-	queries.Wait()
-	return mirrors
+	return m.flushes.QueryMirrors(entry, grant, timeout, control.FlushQuery{AnnouncesFence: announcesFence})
 }

@@ -24,6 +24,9 @@ import (
 // Invariant: a client with an indirect grant has a layout without HasWrite, and a durable record
 // that a restart turns into a mark. See journal/linux-indirect-layouts.md.
 
+// indirectPollInterval separates the checks for the failure of an indirect layout.
+const indirectPollInterval = 250 * time.Millisecond
+
 func (m *Manager) addIndirectGrant(entry *filestate.Entry, client clientstate.Key, grant flushbarrier.Grant) *flushbarrier.IndirectGrant {
 	grant.Time = time.Now()
 	m.FlushRecords.StoreIndirectGrant(entry.File.ID, client, grant.Epoch)
@@ -63,15 +66,15 @@ func (m *Manager) grantIndirectLayout(ctx context.Context, entry *filestate.Entr
 	layout, grant := entry.Layouts[client], entry.Barrier.IndirectGrants[client]
 	switch {
 	case layout != nil && layout.Returned != nil:
-		m.recordFlushResult(entry, client, nfs4.ErrRecallConflict)
+		m.marks.RecordFlushResult(entry, client, nfs4.ErrRecallConflict)
 		return nil, nfs4.ErrRecallConflict
 	case grant != nil:
 		grant.IsRepeated = true
-		m.markPossibleInterruption(entry, client)
+		m.marks.MarkPossibleInterruption(entry, client)
 	default:
 		location, isFound := m.chooseIndirectLocation(entry.File, client)
 		if !isFound {
-			m.recordFlushResult(entry, client, recovery.ErrMustWait)
+			m.marks.RecordFlushResult(entry, client, recovery.ErrMustWait)
 			return nil, nfs4.ErrDelay
 		}
 		grant = m.addIndirectGrant(entry, client, flushbarrier.Grant{Epoch: m.Registry.AllocateEpoch(), Locations: []recovery.Location{location}, IsForFlush: true})
@@ -117,13 +120,13 @@ func (m *Manager) hasRunEnded(location recovery.Location) bool {
 // watchIndirectGrant recalls the layout once one of its servers fails, or a write does.
 // Only a WRITE to the metadata server can give the program EDQUOT or ENOSPC.
 func (m *Manager) watchIndirectGrant(entry *filestate.Entry, client clientstate.Key, grant *flushbarrier.IndirectGrant) {
-	m.scheduleTask(entry, markPollInterval, func() {
+	m.ScheduleTask(entry, indirectPollInterval, func() {
 		isCurrent := func() bool { return entry.Barrier.IndirectGrants[client] == grant }
 		if !isCurrent() {
 			return
 		}
 		isDue := slices.ContainsFunc(grant.Locations, m.hasRunEnded) || m.hasBetterLocation(entry.File, client, grant.Locations) ||
-			grant.Policy == object.FailAllWrites && grant.IsRecallDue(time.Now(), m.queryFlush(entry, &grant.Grant))
+			grant.Policy == object.FailAllWrites && grant.IsRecallDue(time.Now(), m.flushes.QueryFlush(entry, &grant.Grant))
 		if !isDue {
 			m.watchIndirectGrant(entry, client, grant)
 		} else if isCurrent() {
@@ -139,7 +142,7 @@ func (m *Manager) checkIndirectWriters(entry *filestate.Entry, client clientstat
 		if writer == client {
 			continue
 		}
-		if m.queryFlush(entry, &grant.Grant).HasFailure() && entry.Barrier.IndirectGrants[writer] == grant {
+		if m.flushes.QueryFlush(entry, &grant.Grant).HasFailure() && entry.Barrier.IndirectGrants[writer] == grant {
 			m.startRecall(entry, writer, entry.Layouts[writer])
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -40,12 +41,12 @@ func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, 
 			file.SetSizeLimit(sizeLimit)
 			entry.ReservationCount++
 			return object.IndirectResult{Outcome: object.IndirectDone, Size: cmp.Or(sizeLimit, max(call.EndOffset, object.MaxLength))}
-		case errors.Is(err, syscall.EDQUOT) && m.hasSyncMounts(file.Intent.Client):
+		case errors.Is(err, syscall.EDQUOT) && m.marks.HasSyncMounts(file.Intent.Client):
 			return object.IndirectResult{Outcome: m.recallForQuota(entry, file.Intent.Client, call.EndOffset)}
 		case errors.Is(err, syscall.EDQUOT):
 			m.recordQuotaRefusal(entry, call.EndOffset)
 			return object.IndirectResult{Outcome: object.IndirectFailed}
-		case hasTimedOut || ctx.Err() != nil || !m.sleepUnlocked(entry, flushPollInterval):
+		case hasTimedOut || ctx.Err() != nil || !m.SleepUnlocked(entry, flushPollInterval):
 			return object.IndirectResult{Outcome: object.IndirectDelayed}
 		}
 	}
@@ -74,7 +75,7 @@ func (m *Manager) reserveBeyondQuota(entry *filestate.Entry, client clientstate.
 
 func (m *Manager) setRefusedSize(entry *filestate.Entry, size uint64) {
 	if entry.RefusedSize == 0 {
-		m.scheduleTask(entry, quotaRefusalTimeout, func() { entry.RefusedSize = 0 })
+		m.ScheduleTask(entry, quotaRefusalTimeout, func() { entry.RefusedSize = 0 })
 	}
 	entry.RefusedSize = size
 }
@@ -82,7 +83,7 @@ func (m *Manager) setRefusedSize(entry *filestate.Entry, size uint64) {
 // recordQuotaRefusal ends the holder's layout after a refused write, because a data server can only give EIO.
 func (m *Manager) recordQuotaRefusal(entry *filestate.Entry, size uint64) {
 	m.setRefusedSize(entry, size)
-	if grant := findLayoutGrant(entry, entry.File.Intent.Client); grant != nil {
+	if grant := flushquery.FindLayoutGrant(entry, entry.File.Intent.Client); grant != nil {
 		grant.Policy = object.FailAllWrites
 		m.deferRecall(entry)
 	}
@@ -90,8 +91,8 @@ func (m *Manager) recordQuotaRefusal(entry *filestate.Entry, size uint64) {
 
 // checkLayoutQuota is checkWriteQuota for a layout. It also returns EDQUOT while a refused write would still not fit.
 func (m *Manager) checkLayoutQuota(entry *filestate.Entry, client clientstate.Key) error {
-	if m.hasSyncMounts(client) {
-		if entry.RefusedSize != 0 && findLayoutGrant(entry, client) == nil {
+	if m.marks.HasSyncMounts(client) {
+		if entry.RefusedSize != 0 && flushquery.FindLayoutGrant(entry, client) == nil {
 			return syscall.EDQUOT // The metadata server's own WRITE has the exact answer.
 		}
 		return m.Namespace.CheckWriteQuota(entry.File.ID)
@@ -107,7 +108,7 @@ func (m *Manager) checkLayoutQuota(entry *filestate.Entry, client clientstate.Ke
 
 // recallReservation frees the reserved bytes of a file that another request waits for. A Linux host keeps its layout.
 func (m *Manager) recallReservation(entry *filestate.Entry) {
-	grant := findLinuxGrant(entry, entry.File.Intent.Client)
+	grant := flushquery.FindGrant(entry, entry.File.Intent.Client)
 	if grant == nil {
 		m.endCurrentGrant(entry)
 		return
@@ -123,7 +124,7 @@ func (m *Manager) recallReservation(entry *filestate.Entry) {
 // They then ask before any further growth. It unlocks entry meanwhile.
 func (m *Manager) shrinkReservation(entry *filestate.Entry, grant *flushbarrier.Grant) {
 	file, reservationCount := entry.File, entry.ReservationCount
-	mirrors := m.queryMirrors(entry, grant, holdTimeout, control.FlushQuery{ReleasesReservation: true})
+	mirrors := m.flushes.QueryMirrors(entry, grant, holdTimeout, control.FlushQuery{ReleasesReservation: true})
 	// One mirror suffices, because a write succeeds only on all of them.
 	if !slices.ContainsFunc(mirrors, func(mirror flushbarrier.Mirror) bool { return !mirror.IsUnreachable }) {
 		return
@@ -138,4 +139,22 @@ func (m *Manager) shrinkReservation(entry *filestate.Entry, grant *flushbarrier.
 		m.Namespace.ReplaceReservation(file.ID, sizeLimit)
 		m.Namespace.MarkReservationUsed(file.ID)
 	}
+}
+
+// recallForQuota answers a write of client up to size that its quota refuses. A data server can make Linux report
+// only EIO. The recall cancels the write instead, and the host repeats it through the metadata server, which gives EDQUOT.
+func (m *Manager) recallForQuota(entry *filestate.Entry, client clientstate.Key, size uint64) object.IndirectOutcome {
+	m.setRefusedSize(entry, size)
+	layout := entry.Layouts[client]
+	if layout == nil {
+		return object.IndirectRefused // The layout is from before a restart.
+	}
+	if layout.Returned == nil {
+		m.startRecall(entry, client, layout)
+		entry.Barrier.QuotaRecallTime = layout.RecallTime
+	}
+	if entry.File.IsHeldBy(client) && entry.File.EndExtendedHold() {
+		m.Scheduler.Schedule(entry)
+	}
+	return object.IndirectDelayed
 }

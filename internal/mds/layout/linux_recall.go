@@ -17,7 +17,7 @@ func (m *Manager) deferRecall(entry *filestate.Entry) {
 		return
 	}
 	layout.IsRecallDeferred = true
-	m.startTask(entry, func() {
+	m.StartTask(entry, func() {
 		m.watchWriter(entry, writer, layout)
 		layout.IsRecallDeferred = false
 	})
@@ -31,12 +31,12 @@ func isRecallNeeded(entry *filestate.Entry, writer clientstate.Key, layout *file
 func (m *Manager) watchWriter(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout) {
 	for isRecallNeeded(entry, writer, layout) {
 		grant := layout.LinuxGrant
-		mirrors := m.queryFlush(entry, grant)
+		mirrors := m.flushes.QueryFlush(entry, grant)
 		isDue := isRecallNeeded(entry, writer, layout) && layout.LinuxGrant == grant && (layout.Returned != nil || grant.IsRecallDue(time.Now(), mirrors))
 		if isDue && m.displaceWriter(entry, writer, layout, mirrors) {
 			return
 		}
-		if !m.sleepUnlocked(entry, flushPollInterval) {
+		if !m.SleepUnlocked(entry, flushPollInterval) {
 			return
 		}
 	}
@@ -68,7 +68,7 @@ func (m *Manager) recallDuringCommit(entry *filestate.Entry, writer clientstate.
 	if layout == nil || !layout.IsRecallDeferred {
 		return
 	}
-	mirrors := m.queryFlush(entry, layout.LinuxGrant)
+	mirrors := m.flushes.QueryFlush(entry, layout.LinuxGrant)
 	if mirrors.HasUnfinishedFlush() || !isRecallNeeded(entry, writer, layout) {
 		return
 	}

@@ -15,7 +15,11 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushrecords"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/layoutrecords"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/tails"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -69,6 +73,7 @@ type Config struct {
 // use. Its callers wait for durability before they reply to a client.
 type Manager struct {
 	Config
+	filestate.Tasks
 	ctx context.Context
 	// clients maps a clientstate.Key to its *clientState.
 	clients sync.Map
@@ -84,6 +89,11 @@ type Manager struct {
 	hotFiles     hotFiles
 	// FlushRecords is changed only by the Manager, with the file's entry locked.
 	FlushRecords *flushrecords.Table
+	// These hold what only Linux hosts need.
+	flushes       *flushquery.Querier
+	marks         *marks.Tracker
+	tails         *tails.Tracker
+	layoutRecords *layoutrecords.Table
 	// opens is valid once opensAttached is closed.
 	opens         Opens
 	opensAttached chan struct{}
@@ -107,7 +117,8 @@ type Counters struct {
 // New returns a Manager that must not be used before LoadFiles has returned. Its recalls end with ctx.
 func New(ctx context.Context, config Config) *Manager {
 	m := &Manager{Config: config, ctx: ctx, opensAttached: make(chan struct{}), hotFiles: hotFiles{byID: map[object.FileID]*hotFile{}}}
-	m.FlushRecords = flushrecords.NewTable(config.Leader, config.Logger)
+	m.Tasks = filestate.NewTasks(ctx, config.Files)
+	m.createLinuxState()
 	config.Files.SetObserver(m.applyEffects)
 	return m
 }
@@ -127,13 +138,13 @@ func (m *Manager) LoadFiles() error {
 	if err := m.loadHotFiles(); err != nil {
 		return err
 	}
-	if err := m.loadFlushRecords(); err != nil {
+	if err := m.marks.LoadRecords(); err != nil {
 		return err
 	}
-	if err := m.loadInheritedLayouts(); err != nil {
+	if err := m.layoutRecords.LoadInheritedLayouts(); err != nil {
 		return err
 	}
-	if err := m.loadHiddenTails(); err != nil {
+	if err := m.tails.LoadTails(); err != nil {
 		return err
 	}
 	m.Namespace.SetRestoringReservations(true)
@@ -188,24 +199,6 @@ func (m *Manager) unlock(entry *filestate.Entry) {
 	entry.WakeWaiters()
 	m.Scheduler.Schedule(entry)
 	m.Files.Unlock(entry)
-}
-
-// sleepUnlocked unlocks entry for duration, and reports whether the term and the file still exist.
-func (m *Manager) sleepUnlocked(entry *filestate.Entry, duration time.Duration) bool {
-	m.Files.Suspend(entry)
-	time.Sleep(duration)
-	m.Files.Resume(entry)
-	return m.ctx.Err() == nil && !entry.IsDeleted()
-}
-
-// startTask runs task on another goroutine, with entry locked.
-func (m *Manager) startTask(entry *filestate.Entry, task func()) {
-	m.Files.Pin(entry)
-	go func() {
-		m.Files.Resume(entry)
-		defer m.Files.Unlock(entry)
-		task()
-	}()
 }
 
 // retryUntilAvailable calls attempt, with entry locked, whenever the file or a

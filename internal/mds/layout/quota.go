@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -113,7 +114,7 @@ func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 	if m.needsSizeLimit(entry) {
 		m.enforceQuota(entry)
 	}
-	if grant := findLayoutGrant(entry, entry.File.Intent.Client); grant != nil && !grant.NeedsReservation {
+	if grant := flushquery.FindLayoutGrant(entry, entry.File.Intent.Client); grant != nil && !grant.NeedsReservation {
 		m.shrinkReservation(entry, grant) // The layout is older than the limit.
 	}
 	writes, err := m.queryUncommittedWrites(m.ctx, entry)
@@ -143,9 +144,9 @@ func (m *Manager) enforceQuota(entry *filestate.Entry) {
 	switch {
 	case m.needsSizeLimit(entry):
 		m.startRecall(entry, writer, layout)
-	case layout != nil && layout.HasWrite && m.hasSyncMounts(writer):
+	case layout != nil && layout.HasWrite && m.marks.HasSyncMounts(writer):
 		if grant := layout.LinuxGrant; m.Namespace.CheckWriteQuota(entry.File.ID) != nil {
-			m.startTask(entry, func() { m.shrinkReservation(entry, grant) }) // Any further growth is then refused.
+			m.StartTask(entry, func() { m.shrinkReservation(entry, grant) }) // Any further growth is then refused.
 		}
 	case layout == nil || entry.File.Intent.UsesWriteBack || m.checkWriteQuota(entry, writer) == nil:
 	case layout.LinuxGrant != nil && layout.HasWrite:

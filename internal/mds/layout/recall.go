@@ -30,16 +30,16 @@ func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects)
 	m.retainReservation(entry, effects.RevokedWriter, effects.RevokedSizeLimit)
 	m.releaseEndedReservation(entry)
 	if entry.IsDeleted() {
-		m.deleteFlushRecords(entry)
+		m.marks.DeleteRecords(entry)
 		for client := range entry.Layouts {
 			m.removeLayout(entry, client)
 		}
 		return
 	}
 	if layout := entry.Layouts[effects.RevokedWriter]; layout != nil && layout.HasWrite {
-		m.suspectWriter(entry, effects.RevokedWriter)
+		m.marks.SuspectWriter(entry, effects.RevokedWriter)
 	}
-	m.expediteSuspect(entry, effects.RevokedWriter)
+	m.marks.ExpediteSuspect(entry, effects.RevokedWriter)
 	if effects.AreReadersStale {
 		entry.InvalidationCount++
 	}
@@ -92,7 +92,7 @@ func (m *Manager) startRecall(entry *filestate.Entry, client clientstate.Key, la
 		return
 	}
 	if grant := entry.Barrier.IndirectGrants[client]; grant != nil && !layout.IsFlushExcluded {
-		m.markPossibleInterruption(entry, client) // No intent makes other writers wait for the return.
+		m.marks.MarkPossibleInterruption(entry, client) // No intent makes other writers wait for the return.
 	}
 	layout.RecallAnswered = make(chan struct{})
 	layout.AdvanceSequence()
@@ -101,7 +101,7 @@ func (m *Manager) startRecall(entry *filestate.Entry, client clientstate.Key, la
 
 // abandonLayout ends a layout that its client will not return.
 func (m *Manager) abandonLayout(entry *filestate.Entry, client clientstate.Key) {
-	m.suspectWriter(entry, client)
+	m.marks.SuspectWriter(entry, client)
 	m.removeLayout(entry, client)
 	entry.File.AbandonIntent(client)
 }
@@ -139,7 +139,7 @@ func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layou
 					return
 				}
 				if wasAccepted && entry.Barrier.Marks[client] == nil {
-					m.recordLostReturn(entry, client)
+					m.marks.RecordLostReturn(entry, client)
 				}
 				m.abandonLayout(entry, client)
 			})

@@ -2,6 +2,7 @@ package layout
 
 import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -29,7 +30,7 @@ func (m *Manager) recordCommitBody(entry *filestate.Entry, encoded []byte, clear
 func (m *Manager) recordReceipts(entry *filestate.Entry, receipts nfs4.Receipts) error {
 	version := entry.File.GetVersion()
 	for _, receipt := range receipts {
-		store, boot := parseDeviceID(receipt.Device)
+		store, boot := layoutstate.ParseDeviceID(receipt.Device)
 		isValid := m.Signer.IsValidSequence(store, boot, receipt.Sequence)
 		if !entry.File.RecordReceipt(store, receipt.Sequence.Number) {
 			return nfs4.ErrIO

@@ -7,6 +7,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/tails"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -51,7 +53,7 @@ func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
 	}
 	defer m.Files.Unlock(entry)
 	return entry.File.MayHaveUncommittedWrites() || entry.File.AwaitsCandidate() ||
-		len(entry.Barrier.Marks) > 0 || hasPendingServerHole(entry, 0, object.MaxLength)
+		len(entry.Barrier.Marks) > 0 || tails.HasPendingHole(entry, 0, object.MaxLength)
 }
 
 // QuerySyncedSize implements nfsserver.Layouts.
@@ -150,8 +152,8 @@ func (m *Manager) queryUncommittedWrites(ctx context.Context, entry *filestate.E
 	}
 	writes.syncedLength = writes.length
 	writes.recordedSize = inode.Size
-	if grant := findLinuxGrant(entry, file.Intent.Client); grant != nil && writes.length > inode.Size {
-		writes.syncedLength = m.queryFlush(entry, grant).LimitToSyncedLength(writes.length)
+	if grant := flushquery.FindGrant(entry, file.Intent.Client); grant != nil && writes.length > inode.Size {
+		writes.syncedLength = m.flushes.QueryFlush(entry, grant).LimitToSyncedLength(writes.length)
 	}
 	if entry.IsDeleted() || !file.MayHaveUncommittedWrites() || entry.InvalidationCount != invalidationCount {
 		return writes, errStatusOutdated

@@ -29,8 +29,3 @@ func (m *Manager) RelayWrite(ctx context.Context, client clientstate.Key, file o
 func (m *Manager) isWithdrawn(client clientstate.Key) bool {
 	return m.Sessions.GetDataPath(client) == clientstate.PathWithdrawn
 }
-
-// canInterruptFlush reports whether a flush of client can end with dirty pages and without an error.
-func (m *Manager) canInterruptFlush(client clientstate.Key) bool {
-	return m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) && m.Sessions.GetDataPath(client) != clientstate.PathRelayed
-}

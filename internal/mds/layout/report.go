@@ -44,7 +44,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 			return nfs4.ErrBadStateID
 		}
 		if mayOutliveReturn(layout, args) && m.Sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) {
-			m.examineReturn(entry, client, args)
+			m.marks.ExamineReturn(entry, client, args)
 			result.StateID = getRetainedStateID(layout, args)
 			return nil
 		}
@@ -53,7 +53,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 			return nfs4.ErrOldStateID
 		}
 		if isWholeFile := args.Offset == 0 && args.Length == nfs4.LengthToEOF; isWholeFile {
-			m.examineReturn(entry, client, args)
+			m.marks.ExamineReturn(entry, client, args)
 			m.endModes(entry, client, args.IOMode, args.FlexFiles.HasUndeliveredWrites())
 		}
 		if entry.Layouts[client] != nil {
@@ -97,7 +97,7 @@ func (m *Manager) RecordLostReports(file object.FileID, stateID nfs4.StateID, de
 		switch stores := listWriteErrorStores(deviceErrors, holder != 0); {
 		case len(stores) == 0:
 		case layoutstate.AcceptsCommit(entry.File, holder, parseStateID(stateID)):
-			m.markWriter(entry, holder)
+			m.marks.MarkWriter(entry, holder)
 			entry.File.ReportWriteErrors(holder, stores)
 		default:
 			entry.File.ReportWriteErrors(0, stores)
@@ -117,7 +117,7 @@ func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, d
 	file := entry.File
 	var faulty []object.StoreID
 	for _, failure := range deviceErrors {
-		store, boot := parseDeviceID(failure.DeviceID)
+		store, boot := layoutstate.ParseDeviceID(failure.DeviceID)
 		if failure.Opcode == nfs4.OpWrite && failure.Status == nfs4.ErrIO {
 			file.ReportDamagedWrite(client, store)
 		}
@@ -134,7 +134,7 @@ func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, d
 	if len(stores) == 0 {
 		return
 	}
-	m.markWriter(entry, client)
+	m.marks.MarkWriter(entry, client)
 	if file.ReportWriteErrors(client, stores) {
 		m.acceptedReportCount.Add(1)
 	} else {
@@ -148,7 +148,7 @@ func listWriteErrorStores(deviceErrors []nfs4.DeviceError, isWriter bool) (store
 	for _, failure := range deviceErrors {
 		isWrite := failure.Opcode == nfs4.OpWrite || failure.Opcode == nfs4.OpCommit ||
 			isWriter && failure.Opcode != nfs4.OpRead
-		if store, _ := parseDeviceID(failure.DeviceID); isWrite && !slices.Contains(stores, store) {
+		if store, _ := layoutstate.ParseDeviceID(failure.DeviceID); isWrite && !slices.Contains(stores, store) {
 			stores = append(stores, store)
 		}
 	}

@@ -43,7 +43,7 @@ func getGrantedSize(entry *filestate.Entry, client clientstate.Key) uint64 {
 // expireRevokedReservation follows the removal of the layout of client.
 func (m *Manager) expireRevokedReservation(entry *filestate.Entry, client clientstate.Key) {
 	if revoked, isFound := entry.RevokedReservations[client]; isFound {
-		m.scheduleTask(entry, nextGrantTimeout, func() {
+		m.ScheduleTask(entry, nextGrantTimeout, func() {
 			if entry.RevokedReservations[client] == revoked {
 				delete(entry.RevokedReservations, client)
 			}

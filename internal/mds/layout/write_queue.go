@@ -21,7 +21,7 @@ var errTailFrozen = fmt.Errorf("another request waits for the holes of the file:
 // awaitWriteTurn is awaitChange for a write of client through the metadata server.
 func (m *Manager) awaitWriteTurn(ctx context.Context, entry *filestate.Entry, client clientstate.Key, write *filestate.PendingWrite, attempt func() error) error {
 	checkTail := func() error {
-		if entry.TailWaiterCount > 0 && entry.HiddenTail.IsBeyondEnd(write.Offset) && !m.canInterruptFlush(client) {
+		if entry.TailWaiterCount > 0 && entry.HiddenTail.IsBeyondEnd(write.Offset) && !m.marks.CanInterruptFlush(client) {
 			return errTailFrozen
 		}
 		return nil
@@ -62,10 +62,10 @@ func freezeTail(entry *filestate.Entry) (unfreeze func()) {
 func (m *Manager) awaitRelayedTail(entry *filestate.Entry) error {
 	var endOffset uint64
 	for _, writer := range entry.HiddenTail.ListWriters() {
-		if m.canInterruptFlush(writer) {
+		if m.marks.CanInterruptFlush(writer) {
 			return nil
 		}
 		endOffset = max(endOffset, entry.HiddenTail.GetFlushEnd(writer))
 	}
-	return m.awaitQueuedWrites(entry, endOffset)
+	return m.tails.AwaitQueuedWrites(entry, endOffset)
 }
