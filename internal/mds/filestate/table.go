@@ -17,52 +17,20 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/coverage"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const shardCount = 256
 
-// RevokedReservation is the size limit of the revoked grant with Epoch.
-type RevokedReservation struct {
-	Epoch     object.Epoch
-	SizeLimit uint64
-	// SuccessorLimit is the part of SizeLimit that was granted while the quota was overcommitted, or zero.
-	SuccessorLimit uint64
-}
-
 // Entry is one file. Its fields are valid between Table.Lock and Table.Unlock.
 // It stays in memory while it is pinned, has a write intent or layouts, may have uncommitted writes, or awaits a candidate.
 type Entry struct {
 	File *recovery.File
-	// Layouts holds the layouts that clients have; package layout maintains it.
+	// Layouts holds the layouts that clients have.
 	Layouts map[clientstate.Key]*Layout
-	// Barrier holds the interrupted flushes of Linux hosts; package layout maintains it.
-	Barrier flushbarrier.Barrier
-	// ChangeCount is the number of queued requests to write or truncate; package layout maintains it.
-	ChangeCount    int
+	// This package never reads FileState. It only gives it the entry's lock and lifetime.
+	layoutstate.FileState
 	ChangeCoverage ChangeCoverage
-	// Package layout maintains these for the writes through the metadata server.
-	HiddenTail            flushbarrier.HiddenTail
-	IsTailExpiryScheduled bool
-	RecentHoles           map[clientstate.Key]*coverage.RecentHoles
-	PendingWrites         []PendingWrite
-	// WriteQueue holds the pending writes that wait only for the grant, in the order of their arrival.
-	WriteQueue []*PendingWrite
-	// TailWaiterCount is the number of requests that need a HiddenTail without holes.
-	TailWaiterCount int
-	// ReservationCount counts the size limits that mirrors have got; package layout maintains it.
-	ReservationCount uint32
-	// RevokedReservations holds the size limits that revoked writers may still use; package layout maintains it.
-	RevokedReservations map[clientstate.Key]RevokedReservation
-	// RefusedSize is the end of a recent direct write that exceeded the quota, or zero; package layout maintains it.
-	RefusedSize uint64
-	// ContentionTime is the time of the latest conflict with a Linux writer, or zero; package layout maintains it.
-	ContentionTime time.Time
-	// InvalidationCount counts the changes that made read layouts stale; package layout maintains it.
-	InvalidationCount uint32
-	// ReadRotation selects the first mirror of a read layout; package layout maintains it.
-	ReadRotation uint32
 	// Driver wakes the goroutine that runs the file's plan, or is nil; package repair maintains it.
 	Driver chan struct{}
 
@@ -75,9 +43,6 @@ type Entry struct {
 	stored    indexState
 	isDeleted bool
 }
-
-// PendingWrite is the range of a write through the metadata server that has no result yet.
-type PendingWrite struct{ Offset, EndOffset uint64 }
 
 // Layout is the layout state of one client for one file (RFC 8881 section 12.5.3).
 type Layout struct {

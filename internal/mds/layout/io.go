@@ -107,7 +107,7 @@ func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file ob
 	endOffset := offset + uint64(len(data))
 	for deadline := time.Now().Add(holdTimeout); ; {
 		err := m.UpdateFile(file, func(entry *filestate.Entry) error {
-			defer tails.TrackPendingWrite(entry, filestate.PendingWrite{Offset: offset, EndOffset: endOffset})()
+			defer tails.TrackPendingWrite(entry, layoutstate.PendingWrite{Offset: offset, EndOffset: endOffset})()
 			err := m.writeOnce(ctx, entry, client, offset, data, isUnstable)
 			m.marks.RecordWriteResult(entry, client, err)
 			if isUnstable && errors.Is(err, recovery.ErrMustWait) && !errors.Is(err, errTailFrozen) {
@@ -132,7 +132,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 		return err
 	}
 	var grant recovery.Grant
-	write := &filestate.PendingWrite{Offset: offset, EndOffset: offset + uint64(len(data))}
+	write := &layoutstate.PendingWrite{Offset: offset, EndOffset: offset + uint64(len(data))}
 	err := m.awaitWriteTurn(ctx, entry, client, write, func() (err error) {
 		if entry.Layouts[writer] != nil {
 			return recovery.ErrMustWait

@@ -6,6 +6,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 )
 
@@ -25,9 +26,9 @@ func (m *Manager) retainReservation(entry *filestate.Entry, client clientstate.K
 	if reservedSize, successorLimit := m.Namespace.GetReservedSize(entry.File.ID); reservedSize != namespace.NoSizeLimit {
 		sizeLimit := min(reservedSize, cmp.Or(grantedSize, reservedSize))
 		if entry.RevokedReservations == nil {
-			entry.RevokedReservations = map[clientstate.Key]filestate.RevokedReservation{}
+			entry.RevokedReservations = map[clientstate.Key]layoutstate.RevokedReservation{}
 		}
-		entry.RevokedReservations[client] = filestate.RevokedReservation{Epoch: absent.GrantEpoch, SizeLimit: sizeLimit, SuccessorLimit: min(sizeLimit, successorLimit)}
+		entry.RevokedReservations[client] = layoutstate.RevokedReservation{Epoch: absent.GrantEpoch, SizeLimit: sizeLimit, SuccessorLimit: min(sizeLimit, successorLimit)}
 	}
 }
 

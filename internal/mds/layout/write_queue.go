@@ -8,6 +8,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
 
@@ -19,7 +20,7 @@ import (
 var errTailFrozen = fmt.Errorf("another request waits for the holes of the file: %w", recovery.ErrMustWait)
 
 // awaitWriteTurn is awaitChange for a write of client through the metadata server.
-func (m *Manager) awaitWriteTurn(ctx context.Context, entry *filestate.Entry, client clientstate.Key, write *filestate.PendingWrite, attempt func() error) error {
+func (m *Manager) awaitWriteTurn(ctx context.Context, entry *filestate.Entry, client clientstate.Key, write *layoutstate.PendingWrite, attempt func() error) error {
 	checkTail := func() error {
 		if entry.TailWaiterCount > 0 && entry.HiddenTail.IsBeyondEnd(write.Offset) && !m.marks.CanInterruptFlush(client) {
 			return errTailFrozen
@@ -42,7 +43,7 @@ func (m *Manager) awaitWriteTurn(ctx context.Context, entry *filestate.Entry, cl
 		}
 		return attempt()
 	})
-	entry.WriteQueue = slices.DeleteFunc(entry.WriteQueue, func(queued *filestate.PendingWrite) bool { return queued == write })
+	entry.WriteQueue = slices.DeleteFunc(entry.WriteQueue, func(queued *layoutstate.PendingWrite) bool { return queued == write })
 	return cmp.Or(tailErr, err)
 }
 

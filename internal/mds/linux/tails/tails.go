@@ -14,6 +14,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -62,7 +63,7 @@ func (t *Tracker) CommitPrefix(client clientstate.Key, file object.FileID, lengt
 }
 
 // TrackPendingWrite adds write to entry.PendingWrites until the call of the function that it returns.
-func TrackPendingWrite(entry *filestate.Entry, write filestate.PendingWrite) (finish func()) {
+func TrackPendingWrite(entry *filestate.Entry, write layoutstate.PendingWrite) (finish func()) {
 	entry.PendingWrites = append(entry.PendingWrites, write)
 	return func() {
 		index := slices.Index(entry.PendingWrites, write)
@@ -73,7 +74,7 @@ func TrackPendingWrite(entry *filestate.Entry, write filestate.PendingWrite) (fi
 // AwaitQueuedWrites precedes a reply that makes the writes up to endOffset synced. It unlocks entry meanwhile.
 func (t *Tracker) AwaitQueuedWrites(entry *filestate.Entry, endOffset uint64) error {
 	tail := &entry.HiddenTail
-	fillsHole := func(write filestate.PendingWrite) bool {
+	fillsHole := func(write layoutstate.PendingWrite) bool {
 		return tail.HasHoleIn(write.Offset, min(write.EndOffset, endOffset))
 	}
 	wait := flushbarrier.HoleWait{EndOffset: endOffset}
