@@ -39,6 +39,9 @@ The disk space for rewriting the pinned blocks is taken from the free space as t
 |---|---|---|
 | 12.4, 14.3, 15.2 | 21.0, 23.1, 21.5 | 16.8, 17.3, 15.3 |
 
+Six further pairs gave medians of 13.4 µs before and 14.9 µs after, and 53,000 writes/s (46,000 to 58,000) against 46,000 (41,000 to 61,000).
+The cost in a whole cluster was not measured.
+
 ## Limits
 
 - Unsaved writes from before the revocation can differ between A and the undone B. A reader may have seen one on A, even one that B had too.
@@ -48,5 +51,6 @@ The disk space for rewriting the pinned blocks is taken from the free space as t
 ## Tests
 
 `TestSavedDataSurvivesDifferentOverwritesOnBothMirrors` and `TestSavedDataSurvivesArbitraryWriteOrder` run on real processes, with a Linux writer and another.
+The first fails without the position, and `TestRevokedWriterRepeatsAnUndoneWrite` without the repetition.
 `TestUndoSurvivesStoreFullOfUnconfirmedWrites` and `TestFenceUndoesWritesAfterTheSavedSequence` cover the store, with crashes and partial mirrors.
 The position also frees the intact mirror of [`mds/damaged-baseline-quarantines-intact-mirror`](damaged-baseline-quarantines-intact-mirror.md).
