@@ -23,7 +23,8 @@ type PushFunc func(context.Context, clientstate.Key, []coherence.FileVersion) er
 // A client has one callback at a time, and the changes during it share the next one, with one version for each file.
 // Neither memory nor messages therefore grow with the rate of changes, and recalls keep the other slots of the backchannel.
 type Pusher struct {
-	sendCallback PushFunc
+	sendCallback   PushFunc
+	getReceiveTime func(clientstate.Key) time.Time
 
 	mutex         sync.Mutex
 	queueByClient map[clientstate.Key]*pushQueue
@@ -34,7 +35,7 @@ type pushState int
 const (
 	// pushSending means that a callback is in progress, and that changes wait for their versions.
 	pushSending pushState = iota
-	// pushFailed means that the latest callback has failed. Changes no longer wait, so a dead client delays each writer only once.
+	// pushFailed means that the latest callback has failed. Changes do not wait until the client sends a message, so a dead one delays each writer only once.
 	pushFailed
 	// pushRetrying is pushFailed with a callback in progress, whose success leads back to pushSending.
 	pushRetrying
@@ -42,8 +43,9 @@ const (
 
 // pushQueue exists while a client has unconfirmed versions.
 type pushQueue struct {
-	state pushState
-	next  pushBatch
+	state       pushState
+	next        pushBatch
+	failureTime time.Time
 }
 
 // pushKey keeps an announcement from replacing a version.
@@ -71,9 +73,9 @@ func (b pushBatch) addVersion(added coherence.FileVersion) {
 	}
 }
 
-// NewPusher returns the Pusher of one leadership term.
-func NewPusher(sendCallback PushFunc) *Pusher {
-	return &Pusher{sendCallback: sendCallback, queueByClient: make(map[clientstate.Key]*pushQueue)}
+// NewPusher returns the Pusher of one leadership term. getReceiveTime tells when a client's latest message arrived.
+func NewPusher(sendCallback PushFunc, getReceiveTime func(clientstate.Key) time.Time) *Pusher {
+	return &Pusher{sendCallback: sendCallback, getReceiveTime: getReceiveTime, queueByClient: make(map[clientstate.Key]*pushQueue)}
 }
 
 // PushVersion starts the delivery of version. Each returned channel is closed when one client has confirmed it or failed.
@@ -87,8 +89,12 @@ func (p *Pusher) PushVersion(clients []clientstate.Key, version coherence.FileVe
 			p.queueByClient[client] = queue
 			go p.drainQueue(client, queue)
 		}
-		if queue.next.addVersion(version); queue.state == pushSending {
-			ends = append(ends, queue.next.ended)
+		queue.next.addVersion(version)
+		if queue.state != pushSending && !p.getReceiveTime(client).After(queue.failureTime) {
+			continue
+		}
+		if ends = append(ends, queue.next.ended); queue.state == pushFailed {
+			p.startRetry(client, queue)
 		}
 	}
 	return ends
@@ -102,12 +108,17 @@ func (p *Pusher) RetryFailedPushes(hasClient func(clientstate.Key) bool) {
 		switch {
 		case queue.state != pushFailed:
 		case hasClient(client):
-			queue.state = pushRetrying
-			go p.drainQueue(client, queue)
+			p.startRetry(client, queue)
 		default:
 			delete(p.queueByClient, client)
 		}
 	}
+}
+
+// startRetry requires the mutex.
+func (p *Pusher) startRetry(client clientstate.Key, queue *pushQueue) {
+	queue.state = pushRetrying
+	go p.drainQueue(client, queue)
 }
 
 func (p *Pusher) drainQueue(client clientstate.Key, queue *pushQueue) {
@@ -127,7 +138,7 @@ func (p *Pusher) drainQueue(client clientstate.Key, queue *pushQueue) {
 				}
 			}
 			close(queue.next.ended)
-			queue.state, queue.next.ended = pushFailed, make(chan struct{})
+			queue.state, queue.failureTime, queue.next.ended = pushFailed, time.Now(), make(chan struct{})
 			return
 		}
 		queue.state = pushSending

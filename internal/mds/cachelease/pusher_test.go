@@ -18,6 +18,7 @@ const callbackLatency = 10 * time.Millisecond
 // pushedClient records its callbacks. A Pusher sends them one at a time.
 type pushedClient struct {
 	isSilent      bool
+	receiveTime   time.Time
 	callbackCount int
 	received      []coherence.FileVersion
 }
@@ -36,7 +37,7 @@ func newTestPusher(clientCount int) (pusher *Pusher, keys []clientstate.Key, cli
 		time.Sleep(callbackLatency)
 		client.received = append(client.received, versions...)
 		return nil
-	}), keys, clients
+	}, func(key clientstate.Key) time.Time { return clients[key].receiveTime }), keys, clients
 }
 
 func measurePush(pusher *Pusher, keys []clientstate.Key, change uint64) time.Duration {
@@ -75,6 +76,17 @@ func TestSilentClientDelaysOneChangeAndLaterGetsTheNewest(t *testing.T) {
 		time.Sleep(2 * callbackLatency)
 		require.Equal(t, callbackLatency, measurePush(pusher, keys[:1], 3), "a client that has answered is awaited again")
 		require.Equal(t, []coherence.FileVersion{{File: 1, Change: 2}, {File: 1, Change: 3}}, clients[0].received)
+	})
+}
+
+func TestFailedClientIsAwaitedAfterItsNextMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pusher, keys, clients := newTestPusher(1)
+		clients[0].isSilent = true
+		measurePush(pusher, keys, 1)
+		time.Sleep(time.Millisecond)
+		clients[0].isSilent, clients[0].receiveTime = false, time.Now()
+		require.Equal(t, callbackLatency, measurePush(pusher, keys, 2))
 	})
 }
 

@@ -106,7 +106,7 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.pusher = cachelease.NewPusher(s.sendPushes)
+	s.pusher = cachelease.NewPusher(s.sendPushes, config.Sessions.GetReceiveTime)
 	config.Namespace.SetInvalidateFunc(s.cacheLeases.Invalidate)
 	config.Sessions.SetStateKeeper(stateKeeper{s})
 	s.logFailure("uncharge files of expired opens", s.opens.UnchargeLoadedFiles())
