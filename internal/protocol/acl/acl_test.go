@@ -101,8 +101,13 @@ func TestLongestACLFitsEveryEncoding(t *testing.T) {
 	_, _, err := acl.DecodeNFS4(aces, ownerUID, true)
 	require.NoError(t, err)
 
-	_, _, err = acl.DecodeNFS4(append(aces, aces[0]), ownerUID, true)
-	require.ErrorIs(t, err, syscall.E2BIG)
+	_, _, err = acl.DecodeNFS4(append(aces, acl.ACE{Who: "7"}), ownerUID, true)
+	require.ErrorIs(t, err, syscall.E2BIG, "one more user")
+	const maxACECount = 4 * acl.MaxEntryCount
+	_, _, err = acl.DecodeNFS4(slices.Repeat(aces[:1], maxACECount), ownerUID, true)
+	require.NoError(t, err)
+	_, _, err = acl.DecodeNFS4(slices.Repeat(aces[:1], maxACECount+1), ownerUID, true)
+	require.ErrorIs(t, err, syscall.E2BIG, "one more ACE")
 	_, err = acltest.MakeLongACL(acl.MaxEntryCount + 1).Normalize()
 	require.ErrorIs(t, err, syscall.E2BIG)
 	require.ErrorContains(t, err, "512 entries, and the limit is 511")
@@ -136,7 +141,7 @@ func TestCallerWithUnknownGroupsGetsWhatEveryMembershipGrants(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 0))
 	callers := listCallers()
 	for range 5000 {
-		file := makeFile(acltest.GenerateACL(random, namedUIDs, namedGIDs[1:]))
+		file := makeFile(acltest.GenerateACL(random, namedUIDs, namedGIDs))
 		partial, required := callers[random.IntN(len(callers))], acl.Permissions(random.IntN(8))
 		isDeniable := slices.ContainsFunc(callers, func(complete acl.Caller) bool {
 			complete.UID, complete.Groups = partial.UID, slices.Concat(complete.Groups, partial.Groups)

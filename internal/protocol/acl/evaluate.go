@@ -20,6 +20,8 @@ type Caller struct {
 
 func (c Caller) isInGroup(gid uint32) bool { return c.GID == gid || slices.Contains(c.Groups, gid) }
 
+func (c Caller) mayBeInGroup(gid uint32) bool { return c.HasUnknownGroups || c.isInGroup(gid) }
+
 // IsPermitted reports whether caller has the required permissions at once. That is stricter than having
 // each of them, because one group entry must grant them all.
 func (f File) IsPermitted(caller Caller, required Permissions) bool {
@@ -33,6 +35,8 @@ func (f File) IsPermitted(caller Caller, required Permissions) bool {
 		return isSufficient(f.getModePermissions(caller))
 	}
 	hasAccessACL, isDeniedByGroup := false, false
+	// The owning group can also have a named entry, and either of the two suffices.
+	isGrantedToOwningGroup := false
 	for entry := range f.ACLs.iterateEntries(accessKind) {
 		hasAccessACL = true
 		isGranted := isSufficient(entry.Permissions & mask)
@@ -45,17 +49,19 @@ func (f File) IsPermitted(caller Caller, required Permissions) bool {
 		if entry.Tag == OwningGroup {
 			entry.ID = f.GID
 		}
-		isMember := caller.isInGroup(entry.ID)
-		if isMember && isGranted {
+		if isGranted && caller.isInGroup(entry.ID) {
 			return true
 		}
-		if !isGranted && (isMember || caller.HasUnknownGroups) {
+		if entry.ID == f.GID {
+			isGrantedToOwningGroup = isGrantedToOwningGroup || isGranted
+		} else if !isGranted && caller.mayBeInGroup(entry.ID) {
 			isDeniedByGroup = true
 		}
 	}
 	if !hasAccessACL {
 		return isSufficient(f.getModePermissions(caller))
 	}
+	isDeniedByGroup = isDeniedByGroup || !isGrantedToOwningGroup && caller.mayBeInGroup(f.GID)
 	return !isDeniedByGroup && isSufficient(extractPermissions(f.Mode, 0))
 }
 
