@@ -37,3 +37,16 @@ func TestCopyWithoutACLGrantsNoAdditionalAccess(t *testing.T) {
 		})
 	}
 }
+
+func TestOverwrittenFileInheritsNoACL(t *testing.T) {
+	createFiles(t, "source", "project/private")
+	err := unix.Setxattr("project", acl.DefaultXattrName, acltest.MustParse("u::rwx,u:5003:rwx,g::-,m::rwx,o::-").EncodeXattr(), 0)
+	if errors.Is(err, unix.ENOTSUP) {
+		t.Skip("the temporary directory does not support ACLs")
+	}
+	require.NoError(t, err)
+	require.NoError(t, copyPaths(t, Local{}, false, "source", "project/private"))
+	requireContent(t, "project/private", "source")
+	_, err = unix.Getxattr("project/private", acl.AccessXattrName, nil)
+	require.ErrorIs(t, err, unix.ENODATA)
+}

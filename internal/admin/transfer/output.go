@@ -141,7 +141,18 @@ func (c *copier) isReplaceable(ctx context.Context, source, target entry) bool {
 		return false
 	}
 	xattrs, err := target.FileSystem.ReadXattrs(ctx, target.Path)
-	return err == nil && len(xattrs) == 0
+	return err == nil && len(xattrs) == 0 && (c.options.IsArchive || !mayInheritACL(ctx, target))
+}
+
+// mayInheritACL reports whether a new file beside target could get an ACL from its directory.
+func mayInheritACL(ctx context.Context, target entry) bool {
+	directory, err := statEntry(ctx, target.getParent(), true)
+	if err != nil {
+		return true
+	}
+	permissions, err := readPermissions(directory)
+	inherited, _ := permissions.ACLs.DeriveChild(0, 0, false)
+	return err != nil || !inherited.IsZero()
 }
 
 // mayInheritOtherGroup reports whether a new file beside target could get another group from its directory.
