@@ -32,6 +32,14 @@ that the host may still use. Read handles have no owner, so all expire, but only
 - A replay record covers only opcodes, so a replay's filehandles are checked too.
 - The Go client sends PUTROOTFH with RECLAIM_COMPLETE. With a removed root it could never have finished a recovery, so it now completes without one.
 
+Independent tests found three wrong assumptions:
+
+| Assumption | Result | Now |
+|---|---|---|
+| NFS4ERR_STALE is a clear error. | A FUSE mount took the directory for removed, and listed it as empty. `RemoveAll` succeeded. | Go and FUSE clients get NFS4ERR_MOVED for a directory, and give `ESTALE`. The third release would take NFS4ERR_FHEXPIRED for a removal too. |
+| A check at each PUTFH covers every call. | Cached names and idle opens need none: 108 opens in 25 s read a file that had left. | A confined client watches the boundary of its root and of each ancestor. A rename across one discards its cache, by a gap in its stream. Doing that at every rename of a directory would penalize the host's own jobs. |
+| The last directory places a deleted file. | After `rm -r` and a restart, a reader got `ESTALE`. | A confined host's removal makes the file's opens durable. Storing all ancestors would cost every host a walk for each removal. |
+
 ## Runs
 
 On one busy machine, once each: `bench nightly` (20 clients, 1,000 writes/s, 15 s) beside about three rule changes a second, which closed its

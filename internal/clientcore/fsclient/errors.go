@@ -27,6 +27,14 @@ var (
 	ErrLockLost = fmt.Errorf("a byte-range lock on the file was lost: %w", syscall.EIO)
 )
 
+// errOutsideExport is the result for a directory that still exists.
+var errOutsideExport = fmt.Errorf("the directory is outside the path in the export rule of this host: %w", syscall.ESTALE)
+
+// IsRemoved reports whether err means that the file of a handle no longer exists.
+func IsRemoved(err error) bool {
+	return errors.Is(err, syscall.ESTALE) && !errors.Is(err, errOutsideExport)
+}
+
 // ToErrno returns the errno that describes err: 0 for nil, EINTR for a context's
 // error, and EIO if there is no closer one.
 func ToErrno(err error) syscall.Errno {
@@ -51,6 +59,9 @@ func translateError(err error) error {
 	status, found := errors.AsType[nfs4.Status](err)
 	if !found {
 		return err
+	}
+	if status == nfs4.ErrMoved {
+		return errOutsideExport
 	}
 	errno := status.Errno()
 	if errno == syscall.EIO {

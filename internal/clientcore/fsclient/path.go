@@ -239,8 +239,8 @@ func (c *Client) removeTree(ctx context.Context, parent location, name string) e
 			err = c.remove(ctx, parent, name)
 		}
 	}
-	// ESTALE means that another client has removed the directory.
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ESTALE) {
+	// Another client can have removed the directory.
+	if errors.Is(err, fs.ErrNotExist) || IsRemoved(err) {
 		return nil
 	}
 	return err

@@ -53,7 +53,7 @@ func (fs *fileSystem) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out 
 	defer end()
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	if err := directory.seek(ctx, fs.client, in.Offset); errors.Is(err, syscall.ESTALE) {
+	if err := directory.seek(ctx, fs.client, in.Offset); fsclient.IsRemoved(err) {
 		return fuse.ENOENT // The result of getdents for a removed directory.
 	} else if err != nil {
 		return fs.toStatus(err)

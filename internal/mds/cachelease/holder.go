@@ -30,7 +30,10 @@ func (h *holder) getLatestWait() Wait {
 
 func (h *holder) appendInvalidation(subject coherence.Subject) Wait {
 	queue := &h.unacknowledged
-	if len(queue.Subjects) == coherence.MaxInvalidationCount {
+	if subject == coherence.NewBoundarySubject(subject.File) {
+		queue.Subjects = nil
+		queue.End.Sequence++ // The gap exists even if the client has applied all earlier invalidations.
+	} else if len(queue.Subjects) == coherence.MaxInvalidationCount {
 		queue.Subjects = nil
 	}
 	queue.Subjects = append(queue.Subjects, subject)

@@ -41,13 +41,15 @@ const (
 	// HonorsPreserveUnlinked means that the client unlinks an open file with REMOVE, and does not
 	// rename it, if its OPEN returned OPEN4_RESULT_PRESERVE_UNLINKED.
 	HonorsPreserveUnlinked
+	// TreatsStaleAsRemoved means that the client reports a directory as empty or missing after NFS4ERR_STALE.
+	TreatsStaleAsRemoved
 )
 
 const (
 	// StandardProfile is that of an unknown implementation, from which the server expects only RFC 8881.
 	StandardProfile Profile = 0
 	// NativeProfile is that of the Go client and the FUSE mount, which state no implementation name.
-	NativeProfile = Profile(UsesWriteBack | ChecksPermissions)
+	NativeProfile = Profile(UsesWriteBack | ChecksPermissions | TreatsStaleAsRemoved)
 	// LinuxProfile is that of the NFS client in every release of Linux.
 	LinuxProfile = Profile(FlushesPageCache | UsesKernelLayoutDriver | CachesAttributes | CachesNames |
 		RetriesIndefinitely | RecoversLazily | HasWeakCreateVerifier)

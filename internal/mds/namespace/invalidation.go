@@ -5,7 +5,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// InvalidateFunc receives the inodes that a change has locked, and the subjects that it changes. It
+// InvalidateFunc receives the inodes that a change has locked or whose boundary it crosses, and its subjects. It
 // runs under those locks, before the change is readable, so a read that begins after the call
 // returns the changed value. It must not block, call the Namespace or retain its arguments.
 type InvalidateFunc func(files []object.FileID, subjects []coherence.Subject)
@@ -17,13 +17,18 @@ func (i *Inode) hasSamePermissions(other *Inode) bool {
 	return i.Mode == other.Mode && i.UID == other.UID && i.GID == other.GID && i.ACLs == other.ACLs
 }
 
-// invalidateSubjects completes changedSubjects, which already has the entries, and reports them.
+// invalidateSubjects completes changedSubjects, which already has the entries and boundaries, and reports them.
 func (t *transaction) invalidateSubjects() {
 	invalidate := t.namespace.invalidate.Load()
 	if invalidate == nil {
 		return
 	}
 	files := t.fileBuffer[:0]
+	for _, subject := range t.changedSubjects {
+		if subject == coherence.NewBoundarySubject(subject.File) {
+			files = append(files, subject.File)
+		}
+	}
 	for i := range t.members {
 		m := &t.members[i]
 		files = append(files, m.node.id)

@@ -210,13 +210,13 @@ func (n *Namespace) checkNewQuota(directory object.FileID) error {
 	if len(n.quotas.getAll()) >= MaxQuotaCount {
 		return fmt.Errorf("%w: there are already %d quotas", ErrInvalidQuota, MaxQuotaCount)
 	}
-	ancestors, err := n.listAncestors(directory)
+	ancestors, err := n.ListAncestors(directory)
 	if err != nil {
 		return err
 	}
 	for _, other := range n.quotas.getAll() {
 		otherDirectory := other.record.Load().directory
-		otherAncestors, err := n.listAncestors(otherDirectory)
+		otherAncestors, err := n.ListAncestors(otherDirectory)
 		if err != nil && !errors.Is(err, syscall.ESTALE) {
 			return err
 		}

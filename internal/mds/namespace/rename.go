@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -37,21 +38,31 @@ func (n *Namespace) RenameExclusive(caller Credentials, source, target Location,
 }
 
 func (n *Namespace) moveEntry(caller Credentials, source, target Location, isExclusive bool, hook BatchHook) (RenameResult, error) {
-	result, err := n.tryRename(caller, source, target, isExclusive, nil, hook)
+	result, err := n.tryRename(caller, source, target, isExclusive, nil, nil, hook)
 	if !errors.Is(err, errAncestorsRequired) {
 		return result, err
 	}
 	n.directoryMoveMutex.Lock()
 	defer n.directoryMoveMutex.Unlock()
-	ancestors, err := n.listAncestors(target.Directory)
+	ancestors, err := n.ListAncestors(target.Directory)
 	if err != nil {
 		return RenameResult{}, err
 	}
-	return n.tryRename(caller, source, target, isExclusive, ancestors, hook)
+	formerAncestors, err := n.ListAncestors(source.Directory)
+	if err != nil {
+		return RenameResult{}, err
+	}
+	// Both lists end with the common ancestors.
+	for _, ancestor := range slices.Backward(ancestors) {
+		if lastIndex := len(formerAncestors) - 1; lastIndex >= 0 && formerAncestors[lastIndex] == ancestor {
+			formerAncestors = formerAncestors[:lastIndex]
+		}
+	}
+	return n.tryRename(caller, source, target, isExclusive, ancestors, formerAncestors, hook)
 }
 
-// listAncestors returns directory and all directories above it. The caller holds directoryMoveMutex.
-func (n *Namespace) listAncestors(directory object.FileID) ([]object.FileID, error) {
+// ListAncestors returns directory and all directories above it. The result is exact only under directoryMoveMutex.
+func (n *Namespace) ListAncestors(directory object.FileID) ([]object.FileID, error) {
 	ancestors := []object.FileID{directory}
 	for directory != RootID {
 		inode, err := n.GetInode(directory)
@@ -64,9 +75,9 @@ func (n *Namespace) listAncestors(directory object.FileID) ([]object.FileID, err
 	return ancestors, nil
 }
 
-// tryRename returns errAncestorsRequired if it needs targetAncestors and that is nil.
+// tryRename returns errAncestorsRequired if it needs targetAncestors and that is nil. A moved directory leaves the subtrees of formerAncestors.
 func (n *Namespace) tryRename(
-	caller Credentials, from, to Location, isExclusive bool, targetAncestors []object.FileID, hook BatchHook,
+	caller Credentials, from, to Location, isExclusive bool, targetAncestors, formerAncestors []object.FileID, hook BatchHook,
 ) (result RenameResult, err error) {
 	destination, err := n.findTrashDestination(to)
 	if err != nil {
@@ -115,6 +126,11 @@ func (n *Namespace) tryRename(
 	}
 	result.Source, result.Target = t.writeDirectory(&source, now), t.writeDirectory(&target, now)
 	result.Moved, result.Replaced = source.getTypedID(), target.getTypedID()
+	if source.file.Type == TypeDirectory {
+		for _, directory := range append(formerAncestors, source.fileID) {
+			t.changedSubjects = append(t.changedSubjects, coherence.NewBoundarySubject(directory))
+		}
+	}
 	// A walk that sees the result finds this record afterwards.
 	n.renames.addRename(RenamedFile{ID: source.fileID, Type: source.file.Type, directory: target.Directory})
 	t.commit(hook, source.fileID)

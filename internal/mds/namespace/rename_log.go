@@ -64,7 +64,7 @@ func (n *Namespace) ListRenamedFiles(root object.FileID, position uint64) (files
 		isInTree, found := isInTreeByDirectory[file.directory]
 		if !found {
 			n.directoryMoveMutex.Lock()
-			ancestors, err := n.listAncestors(file.directory)
+			ancestors, err := n.ListAncestors(file.directory)
 			n.directoryMoveMutex.Unlock()
 			if err != nil && !errors.Is(err, syscall.ESTALE) {
 				return nil, 0, false, err

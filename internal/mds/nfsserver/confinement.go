@@ -4,8 +4,10 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -63,14 +65,53 @@ func (c *compound) checkInSubtree(file object.FileID) error {
 	return replaceError(err, syscall.EAGAIN, nfs4.ErrDelay)
 }
 
+// checkDirectoryInSubtree is checkInSubtree, but a client that would take directory for removed gets NFS4ERR_MOVED.
+func (c *compound) checkDirectoryInSubtree(directory object.FileID) error {
+	err := c.checkInSubtree(directory)
+	if errors.Is(err, nfs4.ErrStale) && c.profile.Has(clientstate.TreatsStaleAsRemoved) {
+		// The check also fails for a directory that is removed during it.
+		if _, err := c.namespace.GetInode(directory); err == nil {
+			return nfs4.ErrMoved
+		}
+	}
+	return err
+}
+
 // checkReachable is checkInSubtree, but an open file stays usable after another host has moved it out.
-// Otherwise its writer could neither save nor close it. Only a layout's intent proves that after a restart.
+// Otherwise its writer could neither save nor close it. After a restart, the proof is a layout's intent or recordConfinedOpens.
 func (c *compound) checkReachable(inode *namespace.Inode) error {
+	if inode.Type == namespace.TypeDirectory {
+		return c.checkDirectoryInSubtree(inode.ID)
+	}
 	err := c.checkInSubtree(inode.ID)
-	if err != nil && inode.Type == namespace.TypeRegular && (c.opens.GetAccess(c.client, inode.ID) != 0 || c.layouts.HoldsLayout(c.client, inode.ID)) {
+	if err != nil && inode.Type == namespace.TypeRegular &&
+		(c.opens.GetAccess(c.client, inode.ID) != 0 || c.opens.HasRecordedOpen(c.client, inode.ID) || c.layouts.HoldsLayout(c.client, inode.ID)) {
 		return nil
 	}
 	return err
+}
+
+// recordConfinedOpens follows the removal of a name. Once its directory is removed too, nothing
+// else shows that the opens of the file, which a restart makes their clients reclaim, were in the subtree.
+func (c *compound) recordConfinedOpens(removed namespace.TypedID) {
+	if c.isConfined() && removed.Type == namespace.TypeRegular {
+		c.opens.RecordOpens(removed.ID, 0)
+	}
+}
+
+// watchBoundary makes a rename that takes a directory out of the subtree discard the client's whole
+// cache. That rename changes no subject below the directory, so those would stay usable.
+func (c *compound) watchBoundary() {
+	if !c.isConfined() {
+		return
+	}
+	// After an error, or a rename before the watch, the following PUTFH fails.
+	if root, err := c.findRoot(); err == nil {
+		ancestors, _ := c.namespace.ListAncestors(root)
+		for _, directory := range ancestors {
+			c.cacheLeases.Watch(c.client, coherence.NewBoundarySubject(directory))
+		}
+	}
 }
 
 // checkConfinement keeps a client from extending its access to a file that it only holds.

@@ -57,7 +57,7 @@ func TestConfinedHostHasItsDirectoryAsRoot(t *testing.T) {
 
 	s.moveEntry(namespace.RootID, s.outer, "root")
 	require.Equal(t, nfs4.ErrNoEnt, s.client.call(newOperation(&nfs4.PutRootFHArgs{}, nil)))
-	require.Equal(t, nfs4.ErrStale, s.client.call(putFile(s.inner)))
+	require.Equal(t, nfs4.ErrMoved, s.client.call(putFile(s.inner)))
 	_, _, err := s.namespace.Create(namespace.Credentials{}, namespace.RootID, "root", namespace.CreateRequest{Type: namespace.TypeSymlink, SymlinkTarget: "/"}, nil)
 	require.NoError(t, err)
 	require.Equal(t, nfs4.ErrNotDir, s.client.call(newOperation(&nfs4.PutRootFHArgs{}, nil)))
@@ -70,7 +70,12 @@ func TestConfinedHostCannotUseFilehandlesFromOutside(t *testing.T) {
 	s.client.mustCall(putFile(linked), newOperation(&nfs4.SaveFHArgs{}, nil), putFile(s.root), newOperation(&nfs4.LinkArgs{Name: "link"}, new(nfs4.LinkResult)))
 	s.client.mustCall(putFile(moved))
 	s.moveEntry(s.root, s.outer, "inner")
-	for name, file := range map[string]object.FileID{"root of the store": namespace.RootID, "sibling": s.outer, "file": outside, "moved directory": s.inner, "its file": moved} {
+	linux := s.connect("Linux NFSv4.2 confined")
+	for name, directory := range map[string]object.FileID{"root of the store": namespace.RootID, "sibling": s.outer, "moved directory": s.inner} {
+		require.Equal(t, nfs4.ErrMoved, s.client.call(putFile(directory)), name)
+		require.Equal(t, nfs4.ErrStale, linux.call(putFile(directory)), name)
+	}
+	for name, file := range map[string]object.FileID{"file": outside, "file of the moved directory": moved} {
 		require.Equal(t, nfs4.ErrStale, s.client.call(putFile(file)), name)
 	}
 	s.client.mustCall(putFile(linked))
@@ -82,7 +87,7 @@ func TestDirectoryMovedDuringCompoundLeadsNowhere(t *testing.T) {
 	s := newConfinedTree(t)
 	s.fake.waitInCommit = func() { s.moveEntry(s.root, s.outer, "inner") }
 	commit := &nfs4.LayoutCommitArgs{LayoutType: nfs4.LayoutTypeFlexFiles, LastWriteOffset: new(uint64)}
-	require.Equal(t, nfs4.ErrStale, s.client.call(putFile(s.inner), newOperation(&nfs4.SaveFHArgs{}, nil),
+	require.Equal(t, nfs4.ErrMoved, s.client.call(putFile(s.inner), newOperation(&nfs4.SaveFHArgs{}, nil),
 		putFile(s.createRegularFile(s.root, "file")), newOperation(commit, new(nfs4.LayoutCommitResult)),
 		newOperation(&nfs4.RestoreFHArgs{}, nil), newOperation(&nfs4.LookupParentArgs{}, nil)))
 }
@@ -123,7 +128,7 @@ func TestReplayAcceptsNoFilehandleFromOutside(t *testing.T) {
 	s.client.mustCall(putFile(s.inner), newMakeDirectoryOperation("new"))
 	s.restart()
 	s.client.dial()
-	require.Equal(t, nfs4.ErrStale, s.client.retry(putFile(s.outer), newMakeDirectoryOperation("new")))
+	require.Equal(t, nfs4.ErrMoved, s.client.retry(putFile(s.outer), newMakeDirectoryOperation("new")))
 	require.Equal(t, nfs4.OK, s.client.retry(putFile(s.inner), newMakeDirectoryOperation("new")))
 }
 

@@ -138,7 +138,7 @@ func (c *compound) executeLookupParent() error {
 	}
 	c.setCurrentFile(parent)
 	// Another host can have moved directory since its own check.
-	return c.checkInSubtree(parent)
+	return c.checkDirectoryInSubtree(parent)
 }
 
 func (c *compound) executeSecInfo(args *nfs4.SecInfoArgs) (*nfs4.SecInfoResult, error) {

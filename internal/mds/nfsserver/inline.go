@@ -21,7 +21,7 @@ func (c *compound) canRunInline(arguments nfs4.Args) bool {
 	case *nfs4.LayoutCommitArgs, *nfs4.AnnounceAppendArgs, *nfs4.CommitSupersededArgs:
 		return c.leader.HasSpareCapacity() && c.layouts.CanCommitWithoutWait(c.client, c.current.file)
 	case *nfs4.RenewCacheArgs:
-		return true
+		return !c.isConfined()
 	case *nfs4.GetAttrArgs:
 		// Any other GETATTR may ask a data server; see Layouts.RefreshAttributes.
 		return c.current.isWritten

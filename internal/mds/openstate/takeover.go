@@ -8,7 +8,7 @@ import (
 // anyReclaimer holds the records of the clients that may still reclaim an open which the table does not know.
 const anyReclaimer clientstate.Key = 0
 
-// RecordOpens makes the access of a file's opens durable. It accompanies a change of the file's owner or mode after
+// RecordOpens makes the access of a file's opens durable. It accompanies a change of the file's owner, mode or names after
 // which a reclaim with formerAccess is no longer plausible.
 func (t *Table) RecordOpens(id object.FileID, formerAccess Share) {
 	f := t.lockFile(id)
@@ -53,4 +53,10 @@ func (t *Table) GetRecordedAccess(client clientstate.Key, id object.FileID) (acc
 		}
 	}
 	return access
+}
+
+// HasRecordedOpen reports whether client itself has an open from RecordOpens to reclaim.
+func (t *Table) HasRecordedOpen(client clientstate.Key, id object.FileID) (isRecorded bool) {
+	t.visitHolder(client, id, func(_ *file, h *holder) { isRecorded = h.unreclaimed != nil && h.unreclaimed.access != 0 })
+	return isRecorded
 }
