@@ -35,6 +35,7 @@ A DS can make Linux report only `EIO`. So the MDS answers a refused write with a
 and gets `EDQUOT` from the MDS's own WRITE. Without `sync` that recall would let a `close` succeed, so a host that has lost the declaration keeps the count of 0 and the exemption.
 
 - The exemption is replaced by the rule that an overwrite needs no quota.
-- An interrupted flush has no LAYOUTCOMMIT. Its reservation now lasts until the size is recovered, and a later grant cannot shrink it.
+- An interrupted flush has no LAYOUTCOMMIT. Its reservation now lasts until a mirror has shown what it stored, also through a later grant.
+  A writer that needs the bytes causes that query, so it no longer [waits for a stopped mirror](concurrent-linux-writers-exceed-quota.md).
 - **Cost:** Linux 6.1 repeats no canceled `O_DIRECT` write, so by its source that write returns 0 instead of `EIO`. The next one gets `EDQUOT`.
 - An error status from the DS would also make Linux repeat the write. It was rejected, because each report would start a repair.

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +72,35 @@ func TestMarkOfWriteOnlyFileEndsWhenTheFlushIsRepeated(t *testing.T) {
 	require.ErrorIs(t, other.TryGetSize(), nfs4.ErrDelay, "half of the flush is missing")
 	writer.WriteThroughMDS(generateData(1, flushBytes))
 	harness.WaitUntil(t, "the mark ends before its timer", func() bool { return other.TryGetSize() == nil })
+}
+
+func TestInterruptedFlushHoldsExactlyItsStoredBytesOfTheQuota(t *testing.T) {
+	t.Parallel()
+	const limitBytes = mebibyte
+	for name, finishFlush := range map[string]func(*harness.Cluster, *harness.ScriptedFile){
+		"the host repeats it and keeps the layout": func(c *harness.Cluster, writer *harness.ScriptedFile) {
+			writer.GetLayout()
+			writer.SaveData(0, generateData(1, flushBytes))
+		},
+		"a mirror stops before the size is recovered": func(c *harness.Cluster, writer *harness.ScriptedFile) {
+			require.NoError(t, c.KillNode(c.ExplainFile("output").Mirrors[0].ServerName))
+			writer.Close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := harness.Start(t, clustertest.Options{})
+			_, err := c.RunCommand("quota", "set", "/", "--bytes", strconv.Itoa(limitBytes))
+			require.NoError(t, err)
+			writer, other := c.NewScriptedLinuxClient("writer").OpenFile("output"), c.NewScriptedClient("other").OpenFile("other")
+			writer.GetLayout()
+			for _, mirror := range writer.Mirrors {
+				harness.WaitUntil(t, "the WRITE succeeds", func() bool { return c.WriteAsLinuxInQuota(mirror, 0, generateData(1, flushBytes)).Status == nfs3.OK })
+			}
+			writer.ReturnLayoutWithStatistics(flushBytes, 0)
+			finishFlush(c, writer)
+			require.Error(t, other.TrySetSize(limitBytes-flushBytes+1))
+			harness.WaitUntil(t, "another file gets the rest", func() bool { return other.TrySetSize(limitBytes-flushBytes) == nil })
+		})
+	}
 }

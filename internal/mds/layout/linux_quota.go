@@ -77,7 +77,7 @@ func (m *Manager) setRefusedSize(entry *filestate.Entry, size uint64) {
 	if entry.RefusedSize == 0 {
 		m.ScheduleTask(entry, quotaRefusalTimeout, func() { entry.RefusedSize = 0 })
 	}
-	entry.RefusedSize = size
+	entry.RefusedSize, entry.Barrier.HasUncommittedFlush = size, true
 }
 
 // recordQuotaRefusal ends the holder's layout after a refused write, because a data server can only give EIO.
@@ -110,14 +110,35 @@ func (m *Manager) checkLayoutQuota(entry *filestate.Entry, client clientstate.Ke
 func (m *Manager) recallReservation(entry *filestate.Entry) {
 	grant := flushquery.FindGrant(entry, entry.File.Intent.Client)
 	if grant == nil {
+		m.chargeUncommittedFlush(entry)
 		m.endCurrentGrant(entry)
 		return
 	}
+	writes, err := m.queryUncommittedWrites(m.ctx, entry)
+	if err == nil && len(writes.statuses) > 0 {
+		grant.InheritedSizeLimit = min(grant.InheritedSizeLimit, writes.length) // That query has fenced the earlier grants.
+	}
 	// Only the synced length is charged, because a larger size would reveal the holes of a flush.
-	if writes, err := m.queryUncommittedWrites(m.ctx, entry); err == nil && writes.syncedLength > writes.recordedSize {
+	if err == nil && writes.syncedLength > writes.recordedSize {
 		_ = m.recordUncommittedWrites(entry, writes.syncedLength, writes.writeTime) // After an error, the request asks again.
 	}
 	m.shrinkReservation(entry, grant)
+}
+
+// chargeUncommittedFlush takes the size of a file without a writer from its reachable mirrors, so that
+// its reservation need not last until all of them can be compared. It unlocks entry meanwhile.
+func (m *Manager) chargeUncommittedFlush(entry *filestate.Entry) {
+	const unknownClient = 0
+	epoch := entry.File.GrantEpoch
+	isIdle := func() bool {
+		return !entry.File.HasIntent() && entry.File.GrantEpoch == epoch && len(entry.Barrier.Marks) == 0
+	}
+	if !entry.Barrier.HasUncommittedFlush || !isIdle() {
+		return
+	}
+	if _, err := m.refreshInode(m.ctx, entry, unknownClient); err == nil && isIdle() {
+		entry.Barrier.HasUncommittedFlush = false
+	}
 }
 
 // shrinkReservation lowers the reservation of grant to the writes that its mirrors have admitted.

@@ -59,8 +59,8 @@ func (m *Manager) restoreReservation(entry *filestate.Entry) {
 // releaseEndedReservation ends the reservation of a file without a size limit. Linux commits no flush
 // that was interrupted or refused, so that reservation lasts until the size is recovered from the mirrors.
 func (m *Manager) releaseEndedReservation(entry *filestate.Entry) {
-	hasUnchargedWrites := (entry.RefusedSize != 0 || entry.Barrier.HasUncommittedFlush) && !entry.IsDeleted() && entry.File.MayHaveUncommittedWrites()
-	entry.Barrier.HasUncommittedFlush = entry.Barrier.HasUncommittedFlush && hasUnchargedWrites
+	hasUnchargedWrites := entry.Barrier.HasUncommittedFlush && !entry.IsDeleted() && entry.File.MayHaveUncommittedWrites()
+	entry.Barrier.HasUncommittedFlush = hasUnchargedWrites
 	switch revokedLimit, successorLimit := m.pruneRevokedReservations(entry); {
 	case entry.File.GetSizeLimit() != namespace.NoSizeLimit || hasUnchargedWrites:
 	case revokedLimit != namespace.NoSizeLimit:
@@ -118,7 +118,7 @@ func (m *Manager) endCurrentGrant(entry *filestate.Entry) {
 		m.startRecall(entry, intent.Client, layout)
 		return
 	}
-	m.releaseEndedReservation(entry) // RefusedSize may have expired since the file's last change.
+	m.releaseEndedReservation(entry)
 	epoch := entry.File.GrantEpoch
 	// After a timeout, the next attempt of the request that needs the bytes starts another wait.
 	_ = m.awaitGrant(m.ctx, entry, recovery.AttributeWaiter, func() error {
