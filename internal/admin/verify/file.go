@@ -12,6 +12,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -19,6 +20,8 @@ const (
 	maxChunkSize = 1 << 20
 	// readTimeout limits the read of one chunk, so that a hung data server is reported.
 	readTimeout = 30 * time.Second
+	// maxRenewalCount allows for a series of export changes, each of which expires all read handles. A deleted object stays stale.
+	maxRenewalCount = 16
 )
 
 // FileResult is the outcome of CheckFile.
@@ -148,8 +151,10 @@ func (c *fileCheck) readChunks(ctx context.Context, offset uint64) {
 	for _, cursor := range c.cursors {
 		readers.Go(func() {
 			cursor.err = c.readChunk(ctx, cursor, offset)
-			if cursor.err != nil && c.renewHandle(ctx, cursor) {
-				cursor.err = c.readChunk(ctx, cursor, offset)
+			for count := 0; count < maxRenewalCount && cursor.err != nil && c.renewHandle(ctx, cursor); count++ {
+				if cursor.err = c.readChunk(ctx, cursor, offset); !errors.Is(cursor.err, nfs3.ErrStale) {
+					break
+				}
 			}
 		})
 	}

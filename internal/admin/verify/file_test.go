@@ -3,7 +3,6 @@ package verify
 import (
 	"bytes"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -49,7 +49,7 @@ func (c *fakeCluster) GetMirrors(context.Context, object.FileID) (admin.MirrorSe
 func (c *fakeCluster) ReadMirror(_ context.Context, mirror mirrorio.Mirror, offset uint64, buffer []byte) (int, error) {
 	content, exists := c.contentByHandle[string(mirror.Handle)]
 	if !exists {
-		return 0, errors.New("stale handle")
+		return 0, nfs3.ErrStale
 	}
 	return copy(buffer, content[min(offset, uint64(len(content))):]), nil
 }
@@ -129,4 +129,31 @@ func TestExpiredHandleIsRenewed(t *testing.T) {
 	result, visited := cluster.checkFile(t)
 	require.Empty(t, result.Problems)
 	require.Equal(t, content, visited)
+}
+
+// expiringLocator returns a new, expired handle of the first mirror in its first expiryCount replies.
+type expiringLocator struct {
+	*fakeCluster
+	expiryCount int
+}
+
+func (l *expiringLocator) GetMirrors(ctx context.Context, file object.FileID) (admin.MirrorSet, error) {
+	set, err := l.fakeCluster.GetMirrors(ctx, file)
+	if l.expiryCount > 0 {
+		l.expiryCount--
+		set.Mirrors = slices.Clone(set.Mirrors)
+		set.Mirrors[0].Handle = []byte(strconv.Itoa(l.expiryCount))
+	}
+	return set, err
+}
+
+func TestSeriesOfExpiriesIsNoProblemUnlessItIsEndless(t *testing.T) {
+	content := generateContent(100)
+	cluster := newFakeCluster(len(content), content, content)
+	for expiryCount, expectedProblemCount := range map[int]int{5: 0, 1 << 30: 1} {
+		verifier := &Verifier{locator: &expiringLocator{cluster, expiryCount}, reader: cluster}
+		result, err := verifier.CheckFile(t.Context(), 2, nil)
+		require.NoError(t, err)
+		require.Len(t, result.Problems, expectedProblemCount)
+	}
 }
