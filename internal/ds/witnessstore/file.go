@@ -52,12 +52,17 @@ type recordFile struct {
 	opened        vfs.File
 	durableNumber uint64
 	nextSlotIndex int
+	slotBuffer    []byte
 }
 
-func (r revision) encodeSlot() []byte {
-	record := xdr.Marshal(&r.record)
-	header, _ := binary.Append(nil, binary.BigEndian, slotHeader{formatVersion, uint32(len(record)), r.number, xxh3.Hash(record)}) // Its size is fixed.
-	return append(binary.BigEndian.AppendUint64(header, xxh3.Hash(header)), record...)
+// encodeSlot fills the start of slot, which has slotBytes, and returns that part.
+func (r revision) encodeSlot(slot []byte) []byte {
+	recordOffset := binary.Size(slotHeader{}) + 8
+	encoded := xdr.Append(slot[:recordOffset], &r.record)
+	record := encoded[recordOffset:]
+	header, _ := binary.Append(encoded[:0], binary.BigEndian, slotHeader{formatVersion, uint32(len(record)), r.number, xxh3.Hash(record)}) // Its size is fixed.
+	binary.BigEndian.PutUint64(encoded[len(header):], xxh3.Hash(header))
+	return encoded
 }
 
 func readSlot(file vfs.File, slotIndex int) (stored revision, _ error) {
@@ -85,7 +90,7 @@ func readSlot(file vfs.File, slotIndex int) (stored revision, _ error) {
 }
 
 func (f *recordFile) writeRevision(latest revision) error {
-	if _, err := f.opened.WriteAt(latest.encodeSlot(), int64(f.nextSlotIndex)*slotBytes); err != nil {
+	if _, err := f.opened.WriteAt(latest.encodeSlot(f.slotBuffer), int64(f.nextSlotIndex)*slotBytes); err != nil {
 		return err
 	}
 	if err := f.opened.SyncData(); err != nil {
@@ -115,7 +120,7 @@ func (s *Store) openFile(lineageID uint64) (*recordFile, error) {
 	}
 	content := make([]byte, slotCount*slotBytes)
 	for slotIndex := range slotCount {
-		copy(content[slotIndex*slotBytes:], revision{1, initial}.encodeSlot())
+		revision{1, initial}.encodeSlot(content[slotIndex*slotBytes:])
 	}
 	if err := durabledir.ReplaceLockedFile(s.fileSystem, path, content); err != nil {
 		return nil, err
@@ -127,7 +132,7 @@ func (s *Store) loadFile(path string) (_ *recordFile, err error) {
 	if _, err := s.fileSystem.Stat(path); err != nil {
 		return nil, err
 	}
-	file := &recordFile{}
+	file := &recordFile{slotBuffer: make([]byte, slotBytes)}
 	if file.opened, err = s.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}

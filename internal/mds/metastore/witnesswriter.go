@@ -14,6 +14,8 @@ import (
 const (
 	// maxPendingCallCount lets further entries reach a witness during its sync, so that the next sync follows at once.
 	maxPendingCallCount = 3
+	// maxPendingBytes ends that overlap for large tails, because each call repeats the entries of the previous one.
+	maxPendingBytes = 16 << 10
 	// witnessRefreshTicks is the interval at which the tail is repeated for a witness whose record was damaged or rolled back.
 	witnessRefreshTicks = 40
 )
@@ -23,7 +25,7 @@ var ErrWitnessOutage = errors.New("too few witnesses are up")
 
 // witnessLink is the state of the calls to one witness.
 type witnessLink struct {
-	pendingCount int
+	pendingCount, pendingBytes int
 	// expectedIndex is what the witness will hold if the pending calls succeed.
 	expectedIndex uint64
 	// storesOnlyBase means that its latest answer came from a release that keeps no entries.
@@ -133,8 +135,9 @@ func (w *witnessWriter) startCallIfDue(target quorum.Witness, tail witness.Tail)
 	if link.storesOnlyBase {
 		expected = tail.Base
 	}
-	if link.pendingCount < maxPendingCallCount && expected.Index > link.expectedIndex {
+	if link.pendingCount < maxPendingCallCount && link.pendingBytes < maxPendingBytes && expected.Index > link.expectedIndex {
 		link.pendingCount++
+		link.pendingBytes += tail.CountBytes()
 		link.expectedIndex = expected.Index
 		go w.runCall(target, link, tail)
 	}
@@ -147,6 +150,7 @@ func (w *witnessWriter) runCall(target quorum.Witness, link *witnessLink, tail w
 	}
 	w.applyChange(func() {
 		link.pendingCount--
+		link.pendingBytes -= tail.CountBytes()
 		// A tail that ends in an earlier term can lose against that of another leader, so it does not count.
 		if stored.Term == w.term {
 			w.progress[target.ID] = max(w.progress[target.ID], min(stored.Index, tail.GetLast().Index))

@@ -65,6 +65,14 @@ func (t Tail) GetPosition(entryCount int) Position {
 // GetLast returns the end of the log.
 func (t Tail) GetLast() Position { return t.GetPosition(len(t.Entries)) }
 
+// CountBytes returns the length of the data of all entries.
+func (t Tail) CountBytes() (byteCount int) {
+	for _, entry := range t.Entries {
+		byteCount += len(entry.Data)
+	}
+	return byteCount
+}
+
 // LimitSize omits the entries beyond MaxTailBytes. A later Base covers them.
 func (t Tail) LimitSize() Tail {
 	byteCount := 0
