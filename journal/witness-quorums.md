@@ -48,8 +48,8 @@ Two cases needed more than that, and both were found by existing scripts or by r
 | The same | After a rollback of all members, one witness kept a later term of the abandoned history. A lagging member replayed it and won. A candidate must now hold every commit that a witness knows of. |
 | `TestElectionWithoutWitnessesNeedsEveryMember` | A voter whose latest report said that it was empty counted twice. |
 
-The simulation treats two rollbacks as simultaneous if one candidate or leader holds messages from before both. It then requires only that acknowledged changes survive and that no read is stale.
-One schedule in 200,000 had stopped such a candidate as outdated, on votes from before both rollbacks.
+The simulation treats two rollbacks as simultaneous if one candidate or leader outlasts both. It then requires only that acknowledged changes survive and that no read is stale.
+Two schedules in a million had stopped such a candidate as outdated, on the votes of both old disks. A restart of that member ends this.
 
 ## Cost
 

@@ -144,7 +144,7 @@ func (s *simulation) injectFault(m *simulatedMember) {
 	}
 }
 
-// rollBackMember counts two rollbacks as simultaneous if a candidate or leader may hold messages from before both.
+// rollBackMember counts two rollbacks as simultaneous if a candidate or leader has outlasted both.
 func (s *simulation) rollBackMember(m *simulatedMember) {
 	s.restartMember(m, m.image)
 	m.isRolledBack = true
@@ -195,6 +195,11 @@ func (s *simulation) startElection(m *simulatedMember) {
 	}
 	m.election, m.votedTerm = NewElection(m.term, len(s.members), sets), m.term
 	m.election.RecordVote(m.id, m.isTrusted)
+	for _, other := range s.members {
+		if other.isRolledBack {
+			m.rolledBackPeerID = other.id
+		}
+	}
 }
 
 func (s *simulation) mergeRecord(id uint64, update witness.Record) witness.Reply {
