@@ -31,9 +31,10 @@ The entries after it are sent at their proposal. [The architecture](../docs/arch
 two dual pairs of quorums. A change needs both domains, and a start of all members either. A commit of two running members needs either, and a start of two members both.
 For odd sets all four are a majority. A dedicated witness makes a third domain.
 
-Two cases needed more than that, and both were found by existing scripts or by reading them:
+Two cases needed more than that:
 
-- With two servers in one domain and one in the other, that one is less than half. While a member is down, the set names it, and the other two may commit with a read quorum.
+- What is left of two domains can be less than half, and two members served reads beside it before. While a member is down, a set that is odd or has lost a
+  domain names it. The other two then commit with any one witness, and a start with the named member needs all witnesses or all members.
 - Beside a domain in maintenance, the first set had the two remaining servers and one of the stopped ones. `mds/dead-sibling-confirms-old-metadata` then waited, because the
   other stopped server returned. The two remaining servers now count as two domains.
 
@@ -51,11 +52,34 @@ Two cases needed more than that, and both were found by existing scripts or by r
 The simulation treats two rollbacks as simultaneous if one candidate or leader outlasts both. It then requires only that acknowledged changes survive and that no read is stale.
 Two schedules in a million had stopped such a candidate as outdated, on the votes of both old disks. A restart of that member ends this.
 
+## Gain
+
+`mirrorfs bench nightly --duration 8s` on an otherwise idle machine with 32 cores and one disk, before and after this change alone. Three alternating runs each; median (range).
+
+| Members, data servers, clients, writes/s | Figure | Before | After |
+|---|---|---|---|
+| 1, 6, 20, 500 | p50, ms | 3.5 (3.5 to 3.6) | 3.0 (2.9 to 3.2) |
+| 3, 8, 300, 10,000 | p50, ms | 8.5 (8.2 to 8.5) | 6.5 (6.1 to 7.9) |
+| | p99, ms | 18 (18 to 22) | 15 (14 to 24) |
+| The same with an MDS restart | Longest stall, ms | 217 (176 to 221) | 173 (161 to 208) |
+| 3, 12, 1,200, 40,000 | p50, ms | 29 (22 to 36) | 16 (16 to 21) |
+| | p99, ms | 139 (82 to 145) | 104 (101 to 111) |
+| 3, 12, 1,200, 60,000, which overloads the machine | Saved writes/s | 58,000 (57,100 to 58,900) | 58,400 (57,900 to 58,500) |
+
+The first version always kept three calls in flight, each with the whole tail. In the overload it saved 49,800 writes/s (47,700 to 53,300) against 54,200 (52,600 to 56,400),
+on a noisier host. Calls now overlap only below 16 KiB, and a witness reuses its buffer. The first three rows are from before that.
+
+## What remains
+
+Of three hosts, one misses a change, a second is rolled back, and the third is down. The first two are then in the state of a crash before the change, in which a majority
+must serve. So no rule keeps both that promise and the change (`mds/old-host-outvotes-current-member`); the previous design lost it too.
+
 ## Cost
 
 - Changes wait if most witnesses fail at once, even while other servers run in two domains. Before, any two domains sufficed, and the start paid for that.
-- With a member down, commits need half of the witnesses. Before, they continued if the witnesses had failed one at a time, and a restart then needed the third member.
-- Of two domains, a second server that is down stays a witness until it is dead, so that it can return. A start beside only its sibling waits meanwhile.
+- With three failure domains and a member down, commits need half of the witnesses. Before, they continued if the witnesses had failed one at a time, and a restart then needed the third member.
+- Of two domains, a second server that is down stays a standby until it is dead, so that it can replace its sibling. A start beside that sibling alone must
+  therefore wait meanwhile. At first it stayed a full witness, which also blocked a start beside one server of each domain.
 - Up to six disks sync each entry instead of two or three, and entries without a change too.
 - Outside the fault model, a server that returns after the election reveals a rollback by a committed position, which lacks the last entry for up to a second.
   The tail's base cannot serve for that. It may never commit, and a server gets it before its admission, which would hide the rollback of its own disk.

@@ -238,3 +238,28 @@ func TestTwoMembersServeAfterCommitWithoutSpareWitness(t *testing.T) {
 	c.applyToNodes(c.StartNode, "ds2", "mds0", "mds1")
 	require.NoError(t, c.client.Mkdir(c.newContext(), "saved/19/child", 0o755))
 }
+
+func TestLastServerOfTwoDomainsServesReadsBesideTwoMembers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{MDSMemberCount: 3, DataServerCount: 4, FailureDomainCount: 2})
+	require.NoError(t, c.client.Mkdir(c.newContext(), "/directory", 0o755))
+	status, err := c.Admin().WaitUntilSafe(c.newContext())
+	require.NoError(t, err)
+	c.applyToNodes(c.KillNode, "ds1", "ds3", fmt.Sprint("mds", status.LeaderID%3))
+	harness.WaitUntil(t, "the leader has noticed all three", func() bool {
+		current := c.GetStatus()
+		return current.CountOnlineServers() == 2 && current.Members[status.LeaderID%3].State == admin.MemberUnreachable
+	})
+	c.applyToNodes(c.KillNode, "ds0")
+	_, err = c.NewClient(client.Options{}).Resolve(c.newContext(), "/directory")
+	require.NoError(t, err)
+
+	c.applyToNodes(c.KillNode, "ds2")
+	_, err = c.Admin().WaitForStatus(c.newContext(), func(status admin.Status) error {
+		if status.WaitReason == "" {
+			return fmt.Errorf("the status names no wait for witnesses: %v", status.Health)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+}

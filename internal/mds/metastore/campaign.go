@@ -195,10 +195,10 @@ func (n *node) adoptTerm(term uint64) {
 }
 
 func (n *node) blockCampaign(reason string) {
-	if n.waitReason != reason {
-		n.logger.Warn("metadata member cannot lead", "reason", reason)
-	}
 	n.waitReason, n.wasCampaignBlocked = reason, true
+	if n.isBlocked() {
+		n.blockWarningLimit.Do(func() { n.logger.Warn("metadata member cannot lead", "reason", reason) })
+	}
 }
 
 func (n *node) describeMissingWitnesses(current *campaign) string {
@@ -207,6 +207,9 @@ func (n *node) describeMissingWitnesses(current *campaign) string {
 		if !current.election.HasRecord(target.ID) {
 			names = append(names, cmp.Or(target.Name, target.Address))
 		}
+	}
+	if len(names) == 0 {
+		return "the witnesses cannot confirm the metadata of two members; start the third"
 	}
 	remedy := "start them, or declare them dead"
 	if len(current.votes) < len(n.config.Peers) {

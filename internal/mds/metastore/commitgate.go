@@ -1,6 +1,8 @@
 package metastore
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -52,6 +54,9 @@ func (n *node) passAcknowledgments(senderID uint64) {
 	current := n.leadership
 	previousLimit := current.limitIndex
 	current.limitIndex = max(previousLimit, current.witnesses.getCommitIndex(current.gate))
+	if current.limitIndex > previousLimit {
+		current.heldTicks = 0
+	}
 	for _, member := range current.gate {
 		if index := min(member.DurableIndex, current.limitIndex); member.ID == senderID || index > previousLimit {
 			n.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(member.ID), To: new(n.config.MemberID), Term: new(current.term), Index: new(index)})
@@ -70,4 +75,34 @@ func (n *node) handleHeartbeatResponse(message *raftpb.Message) {
 		}
 	}
 	n.stepRaft(message)
+}
+
+// tickLeadership resigns if the leader can commit nothing, because it could then not even answer the operator.
+func (n *node) tickLeadership() {
+	current := n.leadership
+	if n.tickCount%witnessRefreshTicks == 0 {
+		current.witnesses.repeatTail()
+	}
+	if current.gate.GetMajorityIndex() > current.limitIndex && current.witnesses.hasOutage() {
+		if current.heldTicks++; current.heldTicks > 2*electionTicks {
+			n.adoptTerm(current.term + 1)
+		}
+	}
+}
+
+// checkLeaderLog fails if the entries of message contradict this member's commits. The other two members have
+// then elected a leader from old disks, and raft would ignore the message although this disk is the one to keep.
+func (n *node) checkLeaderLog(message *raftpb.Message) error {
+	id, appliedIndex := entryID{message.GetLogTerm(), message.GetIndex()}, n.applier.applied.getValue().id.Index
+	for _, entry := range message.Entries {
+		if entry.GetIndex() <= appliedIndex {
+			id = getEntryID(entry)
+		}
+	}
+	term, err := n.index.Term(id.Index)
+	if isContradicted := err == nil && term != id.Term; !isContradicted || id.Index > appliedIndex || message.GetTerm() < n.state.Term {
+		return nil
+	}
+	return fmt.Errorf("this member has committed an entry at index %d that the log of leader %d lacks, so the other members have started from old disks; "+
+		"keep this directory, because it may hold the only copy of saved changes", id.Index, message.GetFrom())
 }

@@ -29,6 +29,8 @@ type leadership struct {
 	witnesses        *witnessWriter
 	// limitIndex is the highest index whose commit the gate has permitted.
 	limitIndex uint64
+	// heldTicks is the time for which an outage of the witnesses has kept it below the index of a majority.
+	heldTicks int
 	// proposedIndex is the last entry of the term; initially the empty entry that raft appends.
 	proposedIndex uint64
 	// nextProposalTime applies while proposedIndex is uncommitted. proposalTimer, which may be nil, ends that wait.

@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 )
@@ -91,6 +92,7 @@ type node struct {
 	wonConfig quorum.Config
 	// wasCampaignBlocked applies blockedTickDivisor.
 	wasCampaignBlocked bool
+	blockWarningLimit  rate.Sometimes
 	tickCount          int
 	// lossByWitness is the argument of ResumeCampaign.
 	lossByWitness map[uint64]quorum.Loss
@@ -114,6 +116,7 @@ func newNode(config *Config, supervisor *supervisor, writer *logWriter, state me
 			n.peersByID[id] = &peer{}
 		}
 	}
+	n.blockWarningLimit.Interval = warningInterval
 	n.transport = newTransport(config, n)
 	n.tryJoin()
 	n.publishState()
@@ -210,8 +213,8 @@ func (n *node) handleTick() {
 	if n.campaign != nil {
 		n.campaign.ageTicks++
 	}
-	if n.leadership != nil && n.tickCount%witnessRefreshTicks == 0 {
-		n.leadership.witnesses.repeatTail()
+	if n.leadership != nil {
+		n.tickLeadership()
 	}
 	n.tickEarlyElection()
 	n.tickLeaderProbe()

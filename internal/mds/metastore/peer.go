@@ -131,6 +131,10 @@ func (n *node) acceptsMessage(incarnation uint64, message *raftpb.Message) bool 
 		}
 		return n.admission.allowsVote(n.state.IsVoter, entryID{message.GetLogTerm(), message.GetIndex()})
 	case raftpb.MsgApp:
+		if err := n.checkLeaderLog(message); err != nil {
+			n.supervisor.stop(err)
+			return false
+		}
 		return n.applier.queuedBytes.Load() < maxQueuedBytes
 	case raftpb.MsgSnap:
 		return n.receivedSnapshot != nil

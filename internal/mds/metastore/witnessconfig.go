@@ -123,7 +123,7 @@ func (l *Leader) SetWitnesses(ctx context.Context, next quorum.Set, lossByID map
 		if err := l.commitWitnessConfig(ctx, config); err != nil {
 			return err
 		}
-		if err := l.writeCommittedPosition(ctx, current, func(hasEntry quorum.Subset) bool { return current.CanRetire(hasEntry, lossByID) }); err != nil {
+		if err := l.writeCommittedPosition(ctx, current, func(hasEntry quorum.Subset) bool { return current.CanRetire(next, hasEntry, lossByID) }); err != nil {
 			return err
 		}
 	}

@@ -118,6 +118,12 @@ func (w *witnessWriter) repeatTail() {
 
 func (w *witnessWriter) stop() { w.applyChange(w.endCalls) }
 
+func (w *witnessWriter) hasOutage() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isOutage
+}
+
 func (w *witnessWriter) getCommitIndex(gate quorum.CommitGate) uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

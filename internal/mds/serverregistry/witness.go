@@ -51,7 +51,10 @@ func (r *Registry) surveyWitnesses() *witnessSurvey {
 			s.addServer(view)
 		}
 	}
-	s.selected = quorum.SelectWitnesses(s.config.Current, s.candidates, r.config.Leader.GetAbsentMemberID())
+	current, absentMemberID := s.config.Current, r.config.Leader.GetAbsentMemberID()
+	if s.selected = quorum.SelectWitnesses(current, s.candidates, absentMemberID); !current.CanRetire(quorum.Set{}, s.mayBeUp, s.lossByID) {
+		s.selected = quorum.KeepWitnesses(current, absentMemberID)
+	}
 	return s
 }
 
@@ -112,7 +115,7 @@ func (s *witnessSurvey) isChangeDue() bool {
 		return s.config.Next != nil
 	}
 	hasUntriedServer := slices.ContainsFunc(s.selected.Witnesses, func(member quorum.Witness) bool { return s.mayBeUp(member.ID) && !s.isUp(member.ID) })
-	return !hasUntriedServer && s.config.Current.CanRetire(s.isUp, s.lossByID) && s.selected.IsCommitQuorum(s.isUp)
+	return !hasUntriedServer && s.config.Current.CanRetire(s.selected, s.isUp, s.lossByID) && s.selected.IsCommitQuorum(s.isUp)
 }
 
 // runAfterChanges calls run after each change of a server, and periodically, until the term ends.

@@ -86,7 +86,8 @@ func (g CommitGate) GetCommitIndex(set Set, witnesses WitnessProgress) uint64 {
 			if !isTrusted {
 				return set.IsMajority(hasEntry)
 			}
-			return set.IsCommitQuorum(hasEntry) || omitted.ID == set.AbsentMemberID && set.IsReadQuorum(hasEntry)
+			holderCount, _ := set.countMatches(hasEntry)
+			return set.IsCommitQuorum(hasEntry) || omitted.ID == set.AbsentMemberID && holderCount > 0
 		}, pairIndex))
 	}
 	return commitIndex

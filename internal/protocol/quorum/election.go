@@ -149,7 +149,7 @@ func (e *Election) hasTrustedMajority() bool {
 // hasMajority reports whether the answers of set reveal each term and each commit of
 // which only one voter knew, and prevent all further such commits in earlier terms.
 func (e *Election) hasMajority(set Set) bool {
-	if _, hasVoted := e.isTrustedByVoter[set.AbsentMemberID]; hasVoted && !set.IsWriteQuorum(e.HasRecord) {
+	if _, hasVoted := e.isTrustedByVoter[set.AbsentMemberID]; hasVoted && !set.hasAllSurvivors(e.HasRecord, nil) {
 		return false
 	}
 	if set.IsProvisional() {

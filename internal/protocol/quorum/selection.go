@@ -66,14 +66,13 @@ func SelectWitnesses(current Set, candidates []Candidate, absentMemberID uint64)
 	case domains[0].isInMaintenance() || domains[1].isInMaintenance():
 		selected, set.DomainCount = selectForMaintenance(domains[0], domains[1])
 	default:
-		// A second server stays while it is down, because it could not join again after a failure of the first.
-		count := max(2, min(maxWitnessCount/2, domains[0].countUpTo(JustFailed), domains[1].countUpTo(JustFailed)))
-		if selected = slices.Concat(domains[0].getFirst(count), domains[1].getFirst(count)); len(selected)%2 == 1 {
-			set.AbsentMemberID = absentMemberID
-		}
+		selected = balanceTwoDomains(domains[0], domains[1])
 	}
 	for _, candidate := range selected {
 		set.Witnesses = append(set.Witnesses, candidate.Witness)
+	}
+	if witnessCount, domainCount := set.countMatches(matchAll); domainCount == 2 && witnessCount%2 == 1 {
+		set.AbsentMemberID = absentMemberID
 	}
 	slices.SortFunc(set.Witnesses, func(a, b Witness) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
 	return set
@@ -115,6 +114,18 @@ func spreadOverDomains(domains []domain) (selected domain) {
 	return selected
 }
 
+// balanceTwoDomains keeps a second server as a standby while it is down, because it could not join again after a failure of the first.
+func balanceTwoDomains(first, second domain) (selected domain) {
+	count := max(2, min(maxWitnessCount/2, first.countUpTo(JustFailed), second.countUpTo(JustFailed)))
+	for _, d := range []domain{first, second} {
+		for index, candidate := range d.getFirst(count) {
+			candidate.IsStandby = index > 0 && candidate.Condition == Down
+			selected = append(selected, candidate)
+		}
+	}
+	return selected
+}
+
 // selectForMaintenance gives a quorum to the one of two domains that keeps running, so
 // that it can take changes and start alone. If either may stop, each gets half.
 func selectForMaintenance(staying, leaving domain) (selected domain, domainCount int) {
@@ -134,4 +145,12 @@ func selectForMaintenance(staying, leaving domain) (selected domain, domainCount
 		selected[index].FailureDomain += "/" + selected[index].Name
 	}
 	return selected, 2
+}
+
+// KeepWitnesses is SelectWitnesses while too few of current run to replace any.
+func KeepWitnesses(current Set, absentMemberID uint64) Set {
+	if !current.IsProvisional() && !current.HasSpareDomain() {
+		current.AbsentMemberID = absentMemberID
+	}
+	return current
 }

@@ -25,6 +25,8 @@ type Witness struct {
 	FailureDomain string `json:"failure_domain,omitempty"`
 	// IsDedicated means that the server is no data server.
 	IsDedicated bool `json:"dedicated,omitempty"`
+	// IsStandby means that it counts for its failure domain, but not toward half of the witnesses.
+	IsStandby bool `json:"standby,omitempty"`
 }
 
 // Subset selects witnesses by their ID.
@@ -40,8 +42,8 @@ type Set struct {
 	// DomainCount is the number of failure domains that a write quorum spans: 2, or 1 if there is no
 	// second one outside maintenance. It is 0 in a provisional set.
 	DomainCount int `json:"domain_count"`
-	// AbsentMemberID, unless it is 0, lets the other two members commit with a read quorum. That keeps files
-	// readable beside the only server of a failure domain, which can be less than half of the witnesses.
+	// AbsentMemberID, unless it is 0, lets the other two members commit with any one witness, and an election with its
+	// vote then needs them all. That keeps files readable beside what is left of two failure domains.
 	AbsentMemberID uint64 `json:"absent_member_id,omitempty"`
 }
 
@@ -65,18 +67,26 @@ func (s Set) countMatches(isMatch Subset) (witnessCount, domainCount int) {
 		if !isMatch(member.ID) {
 			continue
 		}
-		if witnessCount++; !slices.Contains(domains, member.FailureDomain) {
+		if !member.IsStandby {
+			witnessCount++
+		}
+		if !slices.Contains(domains, member.FailureDomain) {
 			domains = append(domains, member.FailureDomain)
 		}
 	}
 	return witnessCount, len(domains)
 }
 
+func (s Set) isHalf(witnessCount int) bool {
+	totalCount, _ := s.countMatches(matchAll)
+	return 2*witnessCount >= totalCount
+}
+
 // IsWriteQuorum reports whether isMatch has at least half of the witnesses, in DomainCount failure domains.
 // The empty set of a cluster without servers needs none.
 func (s Set) IsWriteQuorum(isMatch Subset) bool {
 	witnessCount, domainCount := s.countMatches(isMatch)
-	return !s.IsProvisional() && 2*witnessCount >= len(s.Witnesses) && domainCount >= min(s.DomainCount, len(s.Witnesses))
+	return !s.IsProvisional() && s.isHalf(witnessCount) && domainCount >= min(s.DomainCount, len(s.Witnesses))
 }
 
 // IsReadQuorum reports whether isMatch includes a witness of every write quorum.
@@ -88,7 +98,7 @@ func (s Set) IsReadQuorum(isMatch Subset) bool {
 // needs at least half of the witnesses, in two failure domains if the set has three.
 func (s Set) IsCommitQuorum(isMatch Subset) bool {
 	witnessCount, domainCount := s.countMatches(isMatch)
-	return 2*witnessCount >= len(s.Witnesses) && (domainCount >= 2 || !s.HasSpareDomain())
+	return s.isHalf(witnessCount) && (domainCount >= 2 || !s.HasSpareDomain())
 }
 
 // IsMajority reports whether isMatch includes a witness of every commit quorum. It is then a read quorum too.
@@ -112,18 +122,18 @@ const (
 	Erased
 )
 
-// CanRetire reports whether the set may be replaced, once hasEntry holds the entry that names its successor.
+// CanRetire reports whether the set may be replaced, once hasEntry holds the entry that names next.
 //
 // A log without that entry consults this set, and must find the entry there. An erased witness is in no
 // read quorum, which is as good as holding it. A dead one is left out at the operator's risk, if two domains hold it.
-func (s Set) CanRetire(hasEntry Subset, lossByID map[uint64]Loss) bool {
+func (s Set) CanRetire(next Set, hasEntry Subset, lossByID map[uint64]Loss) bool {
 	holderCount, domainCount := s.countMatches(hasEntry)
 	hasEntryOrIsErased := func(id uint64) bool { return hasEntry(id) || lossByID[id] == Erased }
 	switch {
 	case s.hasAllSurvivors(hasEntry, lossByID):
 		return true
-	case s.IsProvisional():
-		return s.IsCommitQuorum(hasEntry)
+	case s.IsProvisional(), slices.Equal(s.Witnesses, next.Witnesses) && s.DomainCount == next.DomainCount:
+		return s.IsCommitQuorum(hasEntry) // No write quorum is given up.
 	case domainCount > 1:
 		s = s.omitWitnesses(func(id uint64) bool { return !hasEntry(id) && lossByID[id] == DeclaredDead })
 	}

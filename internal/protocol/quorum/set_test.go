@@ -109,7 +109,7 @@ func TestLostWitnessesEndWaitsOnlyWithTheSurvivors(t *testing.T) {
 	} {
 		set := SelectWitnesses(Set{}, parseCandidates("a b c d e")[:len(states)], 0)
 		hasAnswered, lossByID := parseStates(states)
-		require.Equal(t, expected.canRetire, set.CanRetire(hasAnswered, lossByID), states)
+		require.Equal(t, expected.canRetire, set.CanRetire(Set{}, hasAnswered, lossByID), states)
 		election := NewElection(1, 1, []Set{set})
 		for index, state := range states {
 			if record, found := map[rune]witness.Record{'y': {}, 'x': witness.MakeDamagedRecord(0)}[state]; found {
@@ -131,5 +131,13 @@ func TestTwoUpgradedMembersStartUnlessOneWasExcludedWithoutBound(t *testing.T) {
 			election.RecordVote(id+1, false)
 		}
 		require.Equal(t, expected, election.Decide(Log{Contains: matchAnyPosition}, 0, nil), "excluded member %d", excludedID)
+	}
+}
+
+func TestServerOfTwoDomainsThatIsDownCanReturnButIsNotAwaited(t *testing.T) {
+	set := SelectWitnesses(Set{}, parseCandidates("a1 a2- b1 b2"), 0)
+	for _, states := range []string{"y-y-", "y--y", "-yyy"} {
+		isUp, _ := parseStates(states)
+		require.True(t, set.IsWriteQuorum(isUp) && set.IsReadQuorum(isUp) && set.IsMajority(isUp), states)
 	}
 }

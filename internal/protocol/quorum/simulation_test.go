@@ -349,8 +349,11 @@ func (s *simulation) extendHistory(history *[]witness.Entry, log []witness.Entry
 func (s *simulation) replaceWitnesses(m *simulatedMember) {
 	l := m.leadership
 	selected := SelectWitnesses(l.config.Current, s.servers, s.findAbsentMember(m))
+	if !l.config.Current.CanRetire(Set{}, func(id uint64) bool { return s.canReach(m.id, id) }, nil) {
+		selected = KeepWitnesses(l.config.Current, s.findAbsentMember(m))
+	}
 	switch {
-	case l.configIndex != 0 && m.committedIndex >= l.configIndex && l.config.Current.CanRetire(func(id uint64) bool { return l.progress[id] >= l.configIndex }, nil):
+	case l.configIndex != 0 && m.committedIndex >= l.configIndex && l.config.Current.CanRetire(*l.config.Next, func(id uint64) bool { return l.progress[id] >= l.configIndex }, nil):
 		l.config, l.configIndex = Config{Current: *l.config.Next}, 0
 		s.countByEvent["replacement"]++
 	case !selected.Equal(l.config.Current) && (l.configIndex == 0 || !selected.Equal(*l.config.Next)):
