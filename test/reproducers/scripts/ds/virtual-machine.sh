@@ -39,7 +39,7 @@ chmod +x "$guest_root/init"
 mkfs.ext4 -q -d "$cluster_directory/ds0" "$scratch_directory/disk" 1G >/dev/null || fail "mkfs.ext4 failed"
 
 start_guest() {
-  qemu-system-x86_64 -nodefaults -no-user-config -display none -no-reboot -accel tcg -cpu max -m 512 \
+  qemu-system-x86_64 -nodefaults -no-user-config -display none -no-reboot -accel tcg -cpu max,-cx16 -m 512 \
     -kernel "$kernel_directory/vmlinuz" -initrd "$scratch_directory/initramfs.cpio" \
     -append 'console=ttyS0 loglevel=4 panic=-1 mitigations=off no_timer_check cryptomgr.notests' -serial "file:$scratch_directory/console.log" \
     -drive "file=$scratch_directory/disk,format=raw,if=virtio" -qmp "unix:$scratch_directory/qmp,server=on,wait=off" \
