@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // PushHandler updates another cache of an open file, such as the kernel's, after another client's change. It passes
@@ -29,10 +30,6 @@ func (m *metadataCache) handlePushes(versions []coherence.FileVersion) error {
 	defer cancel()
 	var updates errgroup.Group
 	for _, version := range versions {
-		// The idle open of a program keeps other clients from writing it.
-		m.mutex.Lock()
-		m.closeIdleOpens(version.File)
-		m.mutex.Unlock()
 		updates.Go(func() error { return (*handler)(ctx, version) })
 	}
 	return updates.Wait()
@@ -61,4 +58,11 @@ func (f *File) AwaitValidSize(ctx context.Context) error {
 	f.state.mutex.Lock()
 	defer f.state.mutex.Unlock()
 	return f.state.awaitValidLog(ctx)
+}
+
+// HasUnsavedWrites reports whether this client has writes to the file that need a grant or a commit. It sends no request.
+func (f *File) HasUnsavedWrites() bool {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	return f.state.writes.log.GetRecordCount() > 0 || f.state.layouts.getFetch(nfs4.IOModeReadWrite).isActive
 }

@@ -38,7 +38,6 @@ func (o openOrigin) isExpired() bool { return time.Since(o.sentAt) > openLifetim
 type idleOpen struct {
 	openOrigin
 	credential *rpc.Credential
-	flag       int
 	owner      string
 	stateID    nfs4.StateID
 }
@@ -57,7 +56,7 @@ func (o *idleOpen) ApplyResults(results nfs4client.Results) (isDone bool) {
 // openForReading is OpenHandle for a client with a cache.
 func (m *metadataCache) openForReading(ctx context.Context, request openRequest) (*File, error) {
 	handle := request.target.base
-	if file := m.reuseOpen(handle, request.flag, m.client.getCredential(ctx)); file != nil {
+	if file := m.reuseOpen(handle, m.client.getCredential(ctx)); file != nil {
 		return file, nil
 	}
 	m.mutex.Lock()
@@ -67,12 +66,12 @@ func (m *metadataCache) openForReading(ctx context.Context, request openRequest)
 }
 
 // reuseOpen returns nil unless caller has an idle open of the file.
-func (m *metadataCache) reuseOpen(handle Handle, flag int, caller *rpc.Credential) *File {
+func (m *metadataCache) reuseOpen(handle Handle, caller *rpc.Credential) *File {
 	// The state is locked first, so that a recovery either discards the idle open or reclaims the File.
 	s := m.client.files.lockState(m.client, handle)
 	var idle *idleOpen
 	if !s.writes.isInDoubt { // Otherwise the attributes of the open must wait for the next grant.
-		idle = m.takeIdleOpen(handle, flag, caller)
+		idle = m.takeIdleOpen(handle, caller)
 	}
 	if idle == nil {
 		s.unlockUnchanged()
@@ -82,7 +81,6 @@ func (m *metadataCache) reuseOpen(handle Handle, flag int, caller *rpc.Credentia
 	file := &File{
 		cursorLock:       semaphore.NewWeighted(1),
 		state:            s,
-		flag:             flag,
 		access:           nfs4.ShareAccessRead,
 		credential:       caller,
 		owner:            idle.owner,
@@ -105,14 +103,14 @@ func (s *fileState) unlockUnchanged() {
 	}
 }
 
-func (m *metadataCache) takeIdleOpen(handle Handle, flag int, caller *rpc.Credential) *idleOpen {
+func (m *metadataCache) takeIdleOpen(handle Handle, caller *rpc.Credential) *idleOpen {
 	if !m.lockIfUsable() {
 		return nil
 	}
 	defer m.mutex.Unlock()
 	opens, _ := m.idleOpensByFile.Get(handle.getFileID())
 	index := slices.IndexFunc(opens, func(idle *idleOpen) bool {
-		return idle.record.Handle == handle && idle.flag == flag && isSameIdentity(idle.credential, caller) && !idle.isExpired()
+		return idle.record.Handle == handle && isSameIdentity(idle.credential, caller) && !idle.isExpired()
 	})
 	if index < 0 {
 		return nil
@@ -138,7 +136,7 @@ func (f *File) retainOpen() bool {
 		return false
 	}
 	opens, _ := m.idleOpensByFile.Get(s.handle.getFileID())
-	m.putIdleOpens(s.handle.getFileID(), append(opens, &idleOpen{openOrigin: f.origin, credential: f.credential, flag: f.flag, owner: f.owner, stateID: f.stateID}))
+	m.putIdleOpens(s.handle.getFileID(), append(opens, &idleOpen{openOrigin: f.origin, credential: f.credential, owner: f.owner, stateID: f.stateID}))
 	if oldest, isFull := m.idleOpensByFile.FindExcess(); isFull {
 		m.closeIdleOpens(oldest)
 	}

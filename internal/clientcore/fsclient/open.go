@@ -24,7 +24,7 @@ const OpenForExecution = 0x20
 // OpenHandle opens a regular file. flag is as for OpenFile, without os.O_CREATE.
 func (c *Client) OpenHandle(ctx context.Context, handle Handle, flag int) (*File, error) {
 	request := openRequest{target: location{base: handle}, isByHandle: true, flag: flag &^ (os.O_CREATE | os.O_EXCL)}
-	if c.cache != nil && request.flag&^OpenForExecution == os.O_RDONLY {
+	if c.cache != nil && request.flag == os.O_RDONLY {
 		return c.cache.openForReading(ctx, request)
 	}
 	return c.open(ctx, request)

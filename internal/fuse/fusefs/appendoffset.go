@@ -5,12 +5,16 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // Without its caller's system call, only the offset tells the mode of a WRITE. That of an append is a size that the kernel has had
 // since the previous holder of the inode's lock. A write whose offset leaves the mode open is refused if a wrong choice would lose data.
+
+// maxRefusalDuration ends the repetitions of a write if no child can reach its file.
+const maxRefusalDuration = time.Minute
 
 // mayBeAppendOffset is false only if the kernel cannot have chosen offset for the append in progress.
 func (s sizeBounds) mayBeAppendOffset(offset uint64) bool {
@@ -65,19 +69,27 @@ func (fs *fileSystem) checkWriteMode(ctx context.Context, open *openFile, in *fu
 	}
 }
 
-// checkUntracedWrite takes a WRITE without O_APPEND that is not at the end of the file. It may be an RWF_APPEND that
-// another host's append has overtaken. A hole is no reason to refuse it, because hosts fill their parts of one file in any order.
+// checkUntracedWrite takes a WRITE without O_APPEND that is not at the end of the file. It may be an RWF_APPEND that another
+// host's append has overtaken. Two patterns count as plain writes, because ordinary programs race in them: filling
+// a hole, and writing a file from its start after O_TRUNC, which has already discarded the other hosts' data.
+//
+// Most callers repeat a call after EINTR. Once the kernel has the new size, the offset of the repetition tells its mode.
 func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, offset uint64, length int) error {
-	if !open.node.pages.getSizes().mayBeAppendOffset(offset) {
+	if !open.node.pages.getSizes().mayBeAppendOffset(offset) || open.isTruncating && offset == open.sequentialEnd.Load() {
 		return nil
 	}
 	replaced, err := open.file.ReadForWrite(ctx, offset, length)
-	if err == nil && slices.ContainsFunc(replaced, func(value byte) bool { return value != 0 }) {
-		fs.logger.Warn("refusing a write over another host's concurrent one, because the mount cannot trace whether it has RWF_APPEND",
+	if err != nil || !slices.ContainsFunc(replaced, func(value byte) bool { return value != 0 }) {
+		return err
+	}
+	if open.refusalTime.CompareAndSwap(0, time.Now().UnixNano()) {
+		fs.logger.Warn("interrupting a write over another host's concurrent one, because the mount cannot trace whether it has RWF_APPEND",
 			"file", open.node.id, "offset", offset)
+		go fs.catchUpKernel(open.node)
+	} else if time.Since(time.Unix(0, open.refusalTime.Load())) > maxRefusalDuration {
 		return syscall.ESTALE
 	}
-	return err
+	return syscall.EINTR
 }
 
 // checkUntracedAppend takes a WRITE with O_APPEND. For RWF_NOAPPEND it gives the error of the kernels without that flag.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
@@ -11,6 +12,9 @@ import (
 
 // splice, sendfile, copy_file_range, mappings and the offset of an append use the kernel's size and pages without a request.
 // The server therefore pushes each change of an open file, and confirms it to its writer only after handlePush.
+
+// writeCheckInterval is how often a push that waits checks for unsaved writes of its file.
+const writeCheckInterval = time.Millisecond
 
 // pushHistory shows an open in progress whether it has missed a push. The zero value is ready for use.
 type pushHistory struct {
@@ -69,23 +73,38 @@ func (fs *fileSystem) handlePush(ctx context.Context, version coherence.FileVers
 		// The push can overtake the reply to this host's last commit, whose bytes count in the size until then.
 		return opens[0].file.AwaitValidSize(ctx)
 	}
+	fs.runPushStep(ctx, n, pushStep{applyVersion, func(activity inodeActivity) bool { return version.Change == 0 && isChanging(activity) }})
+	fs.applyKnownVersion(ctx, n)
+	return nil
+}
+
+// applyKnownVersion gives the kernel the version that the client knows.
+func (fs *fileSystem) applyKnownVersion(ctx context.Context, n *node) {
 	for _, step := range []pushStep{
-		{applyVersion, func(activity inodeActivity) bool { return version.Change == 0 && isChanging(activity) }},
 		{fs.lowerKernelSize, isChanging},
 		{fs.publishChange, func(activity inodeActivity) bool {
 			return isWritingBack(activity) || (activity.holder == copyingHolder || activity.holder == resizingHolder) && n.readWriterCount.Load() > 0
 		}},
 		{fs.confirmAppendOffset, isChanging},
 	} {
-		if err := fs.runPushStep(ctx, n, step); err != nil {
-			return err
+		if !n.isPushStalled.Load() {
+			fs.runPushStep(ctx, n, step)
 		}
 	}
-	return nil
 }
 
-// runPushStep fails only if ctx ends. A repetition would not cure an error of the step, which the next call on the file gets too.
-func (fs *fileSystem) runPushStep(ctx context.Context, n *node, step pushStep) error {
+// catchUpKernel is applyKnownVersion without a push.
+func (fs *fileSystem) catchUpKernel(n *node) {
+	ctx, cancel := context.WithTimeout(context.Background(), coherence.PushTimeout)
+	defer cancel()
+	fs.applyKnownVersion(ctx, n)
+}
+
+// runPushStep only logs an error of the step, which the next call on the file gets too.
+//
+// If ctx ends, the file is stalled, as by a fill during an outage. Until that step has ended, its pushes
+// delay neither its writers nor the other files, which share the mount's one callback.
+func (fs *fileSystem) runPushStep(ctx context.Context, n *node, step pushStep) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -93,17 +112,29 @@ func (fs *fileSystem) runPushStep(ctx context.Context, n *node, step pushStep) e
 			fs.logger.Warn("applying another host's change failed", "file", n.id, "error", err)
 		}
 	}()
-	for {
+	for checks := time.Tick(writeCheckInterval); ; {
 		activity, changed := n.inodeLock.watchActivity()
 		if step.mayDeadlock(activity) {
-			return nil
+			return
 		}
 		select {
 		case <-changed:
+		case <-checks:
+			// Any request can be waiting for these writes with a lock of the kernel, and they for the other host's grant.
+			if opens := n.listOpens(); len(opens) > 0 && opens[0].file.HasUnsavedWrites() {
+				return
+			}
 		case <-ended:
-			return nil
+			return
 		case <-ctx.Done():
-			return ctx.Err()
+			if n.isPushStalled.CompareAndSwap(false, true) {
+				go func() {
+					<-ended
+					n.isPushStalled.Store(false)
+					fs.catchUpKernel(n)
+				}()
+			}
+			return
 		}
 	}
 }

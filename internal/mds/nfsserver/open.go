@@ -302,7 +302,7 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 	if size != nil {
 		writeRequest := o.request
 		writeRequest.Access |= openstate.ShareWrite
-		if err := o.retryBusyProgram(file, func() error { return o.opens.CheckOpen(writeRequest) }); err != nil {
+		if err := o.retryBusyProgram(func() error { return o.opens.CheckOpen(writeRequest) }); err != nil {
 			return err
 		}
 		if err := o.setAttributes(file, size, namespace.Attributes{HasWriteOpen: true}); err != nil {
@@ -315,7 +315,7 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 			return err
 		}
 	}
-	err = o.retryBusyProgram(file, func() (err error) {
+	err = o.retryBusyProgram(func() (err error) {
 		o.result.StateID, err = o.opens.Open(o.request)
 		return err
 	})

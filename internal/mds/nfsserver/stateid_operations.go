@@ -39,7 +39,7 @@ func (c *compound) checkDataStateID(file object.FileID, stateID nfs4.StateID, ac
 	case stateID == nfs4.ReadBypassStateID && access == openstate.ShareRead:
 		return false, nil
 	case stateID == nfs4.ReadBypassStateID || stateID == nfs4.AnonymousStateID:
-		return false, c.retryBusyProgram(file, func() error { return c.opens.CheckAnonymousAccess(c.client, file, access) })
+		return false, c.retryBusyProgram(func() error { return c.opens.CheckAnonymousAccess(c.client, file, access) })
 	}
 	err = c.opens.CheckAccess(c.client, file, c.resolveLatestStateID(stateID), access)
 	return err == nil, err
