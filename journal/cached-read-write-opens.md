@@ -30,9 +30,10 @@ the reply to the writer's last commit, whose bytes still counted in the size. Wi
 | Option | Result |
 |---|---|
 | No tracing, and `ESTALE` for each ambiguous write (a prototype) | 189 of 400 racing appends failed on every mount. |
-| Tracing first, and `ESTALE` only without it (chosen) | Traced: 0 of 400 failed. Untraced: 170 of 400 failed, and none was lost. |
+| Tracing first, and `ESTALE` only without it | Traced: 0 of 400 failed. Untraced: 170 of 400 failed, and so did 7 of 100 racing `cp` commands. |
+| `EINTR` instead, while the mount raises the size (chosen) | The offset of the repeated call tells its mode, so Python saved every record. The C library does not repeat it. |
 
-A write over zeros, or beyond the end after a truncate, is taken for a `pwrite`. Refusing those would break hosts that fill their parts of one file, and `copytruncate`.
+A write over zeros, beyond the end after a truncate, or in sequence after `O_TRUNC` is taken for a `pwrite`. Refusing those would break hosts that fill their parts of one file, `copytruncate`, and `echo >`.
 An untraced `RWF_NOAPPEND` gets `EOPNOTSUPP` instead of an overwrite, because `O_TRUNC` and failed writes can make the bounds wrong, and an append would then destroy data.
 
 The mount no longer reads its callers' descriptors for the kernel's size, nor their system calls for `chattr`, `setxattr` and `utimensat`. An open is traced only beside another host's `O_RDWR`.

@@ -14,6 +14,10 @@ They missed another host's closed append for up to a minute, got zeros after its
 
 **The deadlock.** Host A's commit waits for the push to B. That can need B's inode lock, whose holder waits for A's write grant. A step of a push
 therefore continues in the background while a local change of the file is in the mount. A transfer that overlaps such a change can still miss the append.
+That was not enough: a follower's READ or a `SEEK_END` can wait for unsaved writes too. Three hosts that shared a log had 30 stalls of 2 s in 15 s, and none once
+unsaved writes counted as such a change. A fill that hung in an outage also delayed every file of its mount, so a stalled file is now awaited only once.
+
+**A pushed truncate lost an `O_DIRECT` read into a mapping**, 11,628 of 16,384 pages, because a smaller size drops all pages. A file that may only be mapped now keeps its size until a call needs it.
 
 **A push can overtake the reply to the receiver's own commit.** That reply then raised the size of a later truncate again
 (`TestTruncateThatOvertakesCommitReplyKeepsItsSize`). A GETATTR could do the same before, but rarely.

@@ -8,10 +8,11 @@
 | A callback that asks each opener whether it runs the file | For a silent host it would have to guess. |
 | A mark that is not durable | A writer could get in between a restart and the reclaim. |
 
-**Chosen:** a private, durable denial that spares its own client and refuses no reclaim. The mount keeps that open for the next `exec`, so a loop needs no request:
-4.0 to 5.5 ms for each run of `true`, against 3.8 to 5.0 ms before, on an overloaded machine.
+**Chosen:** a private, durable denial that spares its own client and refuses no reclaim. The kernel does not wait for RELEASE, so a conflict is tried again for 2 s.
 
-The kernel does not wait for RELEASE, and the mount keeps opens. So a conflict first causes a push, which ends the idle opens, and is tried again for 1.3 s.
+**A failed attempt** kept that open for the next `exec`, which then needed no request, and ended it by a push. A paused host then blocked the writers of a program that had exited,
+and three hosts that kept starting a script made 11 of 15 opens fail. Each `exec` now costs a durable OPEN and a CLOSE.
+
 A dead host excludes writers until its lease ends. A plain open is not durable, so an `exec` between a restart and a writer's reclaim is not refused.
 
 **Tests.** `user/running-program-is-overwritten` and `client/running-program-excludes-writers`.

@@ -81,7 +81,7 @@ func (fs *fileSystem) handlePush(ctx context.Context, version coherence.FileVers
 // applyKnownVersion gives the kernel the version that the client knows.
 func (fs *fileSystem) applyKnownVersion(ctx context.Context, n *node) {
 	for _, step := range []pushStep{
-		{fs.lowerKernelSize, isChanging},
+		{fs.publishTruncate, isChanging},
 		{fs.publishChange, func(activity inodeActivity) bool {
 			return isWritingBack(activity) || (activity.holder == copyingHolder || activity.holder == resizingHolder) && n.readWriterCount.Load() > 0
 		}},
@@ -128,6 +128,7 @@ func (fs *fileSystem) runPushStep(ctx context.Context, n *node, step pushStep) {
 			return
 		case <-ctx.Done():
 			if n.isPushStalled.CompareAndSwap(false, true) {
+				fs.logger.Warn("a push has timed out, so transfers and mappings can miss another host's change", "file", n.id)
 				go func() {
 					<-ended
 					n.isPushStalled.Store(false)
@@ -137,6 +138,20 @@ func (fs *fileSystem) runPushStep(ctx context.Context, n *node, step pushStep) {
 			return
 		}
 	}
+}
+
+// publishTruncate leaves the size of a file that may only be mapped to the next call on it. A smaller size makes
+// the kernel drop all pages, even one that a direct read has pinned. publishChange evicts the others, and a short fill then lowers the size.
+func (fs *fileSystem) publishTruncate(ctx context.Context, n *node) error {
+	if n.mayOnlyBeMapped() {
+		return nil
+	}
+	return fs.lowerKernelSize(ctx, n)
+}
+
+// mayOnlyBeMapped reports whether the file can have a writable mapping, and no open has called write.
+func (n *node) mayOnlyBeMapped() bool {
+	return n.mayHaveDirtyPages() && !slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.hasCalledWrite.Load() })
 }
 
 // publishChange is revalidate, but keeps the pages of writable mappings. A direct read can have pinned one of them, and would lose its data.

@@ -15,7 +15,7 @@ const truncateLoanTimeout = coherence.PushTimeout / 2
 
 // beginTruncate keeps writes out of the kernel until returnTruncateLoan, or for at most coherence.PushTimeout.
 func (fs *fileSystem) beginTruncate(ctx context.Context, n *node) {
-	if n.readerCount.Load() == 0 || n.writerCount.Load() == 0 {
+	if n.readerCount.Load() == 0 || n.writerCount.Load() == 0 || n.mayOnlyBeMapped() {
 		return
 	}
 	loan := n.inodeLock.requestLoan(childHolder)
