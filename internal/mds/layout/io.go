@@ -111,7 +111,9 @@ func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file ob
 			err := m.writeOnce(ctx, entry, client, offset, data, isUnstable)
 			m.marks.RecordWriteResult(entry, client, err)
 			if isUnstable && errors.Is(err, recovery.ErrMustWait) && !errors.Is(err, errTailFrozen) {
-				entry.HiddenTail.RecordDelayedWrite(time.Now())
+				entry.HiddenTail.RecordDelayedWrite(time.Now(), client, offset)
+			} else if !errors.Is(err, recovery.ErrMustWait) {
+				entry.HiddenTail.RecordAnsweredWrite(time.Now(), client, offset)
 			}
 			return err
 		})

@@ -3,6 +3,7 @@ package layout
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -31,7 +32,7 @@ func (m *Manager) awaitWriteTurn(ctx context.Context, entry *filestate.Entry, cl
 		return err
 	}
 	var tailErr error
-	err := m.awaitChange(ctx, entry, client, recovery.ServerWriter, func() error {
+	attemptInTurn := func() error {
 		if tailErr = checkTail(); tailErr != nil {
 			return errFlushInterrupted // The request that froze the tail may be behind this one in the queue of waiters.
 		}
@@ -42,7 +43,16 @@ func (m *Manager) awaitWriteTurn(ctx context.Context, entry *filestate.Entry, cl
 			return recovery.ErrMustWait
 		}
 		return attempt()
-	})
+	}
+	var err error
+	// Linux repeats a delayed WRITE only after up to 15 s, so one that advances in a moving queue stays held.
+	for isAdvancing, previousIndex := true, len(entry.WriteQueue); isAdvancing; {
+		epoch := entry.File.GrantEpoch
+		err = m.awaitChange(ctx, entry, client, recovery.ServerWriter, attemptInTurn)
+		index := slices.Index(entry.WriteQueue, write)
+		hasAdvanced := index >= 0 && index < previousIndex && entry.File.GrantEpoch != epoch
+		isAdvancing, previousIndex = hasAdvanced && tailErr == nil && errors.Is(err, recovery.ErrMustWait), index
+	}
 	entry.WriteQueue = slices.DeleteFunc(entry.WriteQueue, func(queued *layoutstate.PendingWrite) bool { return queued == write })
 	return cmp.Or(tailErr, err)
 }

@@ -23,8 +23,15 @@ type HiddenTail struct {
 	flushes []tailFlush
 	// retryDeadline is the time by which Linux repeats the latest WRITE that was told to retry.
 	retryDeadline time.Time
+	// delayedWrites lists the WRITEs that were told to retry, and have no other result yet.
+	delayedWrites []delayedWrite
 	// expiryTime ends the hiding if no COMMIT comes.
 	expiryTime time.Time
+}
+
+type delayedWrite struct {
+	writer clientstate.Key
+	offset uint64
 }
 
 type tailFlush struct {
@@ -62,8 +69,22 @@ func (t *HiddenTail) RecordWrite(now time.Time, client clientstate.Key, size, of
 	}
 }
 
-// RecordDelayedWrite records that a WRITE was told to retry.
-func (t *HiddenTail) RecordDelayedWrite(now time.Time) { t.retryDeadline = now.Add(retryTimeout) }
+// RecordDelayedWrite records that the WRITE of client at offset was told to retry.
+func (t *HiddenTail) RecordDelayedWrite(now time.Time, client clientstate.Key, offset uint64) {
+	t.RecordAnsweredWrite(now, client, offset)
+	t.delayedWrites, t.retryDeadline = append(t.delayedWrites, delayedWrite{client, offset}), now.Add(retryTimeout)
+}
+
+// RecordAnsweredWrite records that the WRITE of client at offset has succeeded or failed. After its backoff, a delayed
+// WRITE waits in the host behind all later ones. So it is still expected for as long as that host keeps writing.
+func (t *HiddenTail) RecordAnsweredWrite(now time.Time, client clientstate.Key, offset uint64) {
+	t.delayedWrites = slices.DeleteFunc(t.delayedWrites, func(write delayedWrite) bool {
+		return write == delayedWrite{client, offset} || now.After(t.retryDeadline)
+	})
+	if slices.ContainsFunc(t.delayedWrites, func(write delayedWrite) bool { return write.writer == client }) {
+		t.retryDeadline = now.Add(retryTimeout)
+	}
+}
 
 // GetFlushEnd returns the highest end offset of the WRITEs of client that await a COMMIT, or 0.
 func (t *HiddenTail) GetFlushEnd(client clientstate.Key) uint64 {
