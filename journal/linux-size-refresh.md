@@ -50,3 +50,11 @@ or an exiting thread that is preempted between its flush and its LOCKU for the r
 
 **A wrong guess.** The first version took a LOCKU for such an exit only if it arrived before the refreshed lock was granted. The script then failed 1 of 10 runs, probably because the
 repeated LOCK overtook it. A queued request has its session slot before that LOCK is sent, so the first request on each slot up to the LOCK's `sa_highest_slotid` now counts too.
+
+## Two regressions that the independent test found
+
+- **A killed `write`.** The first version delayed only files with `O_RDWR`. But a busy writer waits in `write` through every recovery, and a kill then leaves its page dirty.
+  The write-back overwrote another host's saved append for 1 of 40 killed jobs, in 2 of 2 runs. Writers of the other files now wait too, and their readers do not.
+  `linux/kill-during-size-refresh-keeps-later-writes` has the case. The recovery for a [read after a truncate](read-beyond-truncate-gives-zeros.md) still protects only locked files.
+- **A lost notification.** A recovery drains the backchannel, so CB_NOTIFY_LOCK for another file got `NFS4ERR_DELAY`, and its waiter slept for 30 s.
+  The MDS now repeats it (`linux/size-refresh-drops-lock-notification`).

@@ -14,7 +14,7 @@ A mark had two parts: evidence of certain dirty pages, and a timer for the pages
 |---|---|
 | No marks on a host with `sync` | The prototype lost another host's write in `linux/mapped-close-during-pause`. |
 | No marks on a file without an `O_RDWR` open | Not built. The late write-back of a process that is killed during a DS fault would undo later writes. |
-| **Keep the evidence, drop the timer** | Chosen. A process that is killed in the milliseconds in which a recall or a recovery interrupts its `write` without a trace is not covered. |
+| **Keep the evidence, drop the timer** | Chosen. A process that is killed in the milliseconds in which a recall interrupts its `write` without a trace is not covered. A [recovery](linux-size-refresh.md) has its own wait. |
 
 The access of an open is no guide, because Linux merges `O_RDONLY` and `O_WRONLY` into one. The MDS records whether one OPEN asked for both.
 A recall that starts after the host's unlock, while another client has the lock, needs no timer either.

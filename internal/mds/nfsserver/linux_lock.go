@@ -102,7 +102,7 @@ func (c *compound) skipsFlushInRecovery() bool {
 // protectDirtyPages precedes the recovery for a LOCK, before which the host has flushed lockedFile.
 func (c *compound) protectDirtyPages(lockedFile object.FileID) {
 	if c.sessions.GetDataPath(c.client) == clientstate.PathDirect {
-		c.opens.DelayAccessAfterRecovery(c.client, time.Now().Add(flushbarrier.WriteBackTimeout))
+		c.opens.DelayAccessAfterRecovery(c.client, openstate.DelayReaders, time.Now().Add(flushbarrier.WriteBackTimeout))
 		return
 	}
 	c.recordStateRecovery(c.client, func(client clientstate.Key, file object.FileID) {
@@ -110,6 +110,14 @@ func (c *compound) protectDirtyPages(lockedFile object.FileID) {
 			c.layouts.RecordStateRecovery(client, file)
 		}
 	})
+}
+
+// protectKilledWrites follows a reclaim or a reconnect of client, for the files that recordStateRecovery omits.
+func (c *compound) protectKilledWrites(client clientstate.Key) {
+	if c.sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) && c.sessions.GetDataPath(client) == clientstate.PathDirect {
+		c.sizeRefreshes.RecordOtherRecovery(time.Now(), client)
+		c.opens.DelayAccessAfterRecovery(client, openstate.DelayNewWriters, time.Now().Add(flushbarrier.WriteBackTimeout))
+	}
 }
 
 // examineUnlock precedes a LOCKU. An exit releases its locks with one for the whole file, even if it has skipped its flush.

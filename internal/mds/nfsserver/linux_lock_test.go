@@ -176,7 +176,10 @@ func TestSizeRefreshDelaysOnlyFilesThatAnExitCanLeaveDirty(t *testing.T) {
 	getOpenStatus := func(d *linuxDescriptor) nfs4.Status {
 		return log.writer.getOpenStatus(d.file, nfs4.ClaimFH, nfs4.ShareAccessRead, 0)
 	}
-	require.Equal(t, nfs4.ErrDelay, log.writer.trySetSize(testOpen{file: mapped.file}, 0))
+	for _, written := range []*linuxDescriptor{mapped, writeOnly} {
+		require.Equal(t, nfs4.ErrDelay, log.writer.trySetSize(testOpen{file: written.file}, 0))
+		require.Equal(t, nfs4.ErrDelay, log.writer.getOpenStatus(written.file, nfs4.ClaimFH, nfs4.ShareAccessWrite, 0))
+	}
 	for _, clean := range []*linuxDescriptor{log.linux, writeOnly, unlockedAfter} {
 		require.Equal(t, nfs4.OK, getOpenStatus(clean))
 	}

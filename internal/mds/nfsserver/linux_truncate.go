@@ -1,6 +1,8 @@
 package nfsserver
 
 import (
+	"time"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -15,6 +17,7 @@ func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID) err
 	if _, err := c.awaitCurrentSize(file); err != nil {
 		return err
 	}
+	c.sizeRefreshes.RecordOtherRecovery(time.Now(), c.client)
 	c.recordStateRecovery(c.client, c.layouts.RecordStateRecovery)
 	if !c.opens.RequestReopen(c.client, file, stateID) {
 		return nil

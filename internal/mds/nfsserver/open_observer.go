@@ -4,10 +4,16 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
+
+// notifyRetryDelay separates the repetitions of a delayed CB_NOTIFY_LOCK.
+const notifyRetryDelay = 10 * time.Millisecond
 
 // openObserver implements openstate.Observer.
 type openObserver struct {
@@ -34,6 +40,11 @@ func (o openObserver) NotifyLock(client clientstate.Key, file object.FileID, own
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), s.sessions.GetLeasePeriod())
 		defer cancel()
-		_ = s.sessions.NotifyLock(ctx, client, file, s.namespace.Handles.Encode(file), owner) // The client also polls.
+		// Linux refuses callbacks during a size refresh. After any other error, the client's polling must suffice.
+		for errors.Is(s.sessions.NotifyLock(ctx, client, file, s.namespace.Handles.Encode(file), owner), nfs4.ErrDelay) {
+			if !contexttime.Sleep(ctx, notifyRetryDelay) {
+				return
+			}
+		}
 	}()
 }

@@ -42,6 +42,7 @@ func (c *compound) bindConnection(args *nfs4.BindConnToSessionArgs) (*nfs4.BindC
 	if err == nil {
 		c.connection.conn.MarkAuthenticated()
 		c.recordStateRecovery(session.GetSessionOwner(args.SessionID), c.layouts.RecordReconnect)
+		c.protectKilledWrites(session.GetSessionOwner(args.SessionID))
 	}
 	return result, err
 }
@@ -65,6 +66,7 @@ func (c *compound) completeReclaim(args *nfs4.ReclaimCompleteArgs) error {
 	}
 	c.returnUndeliveredGrants()
 	c.layouts.CompleteReclaim(c.client)
+	c.protectKilledWrites(c.client)
 	c.opens.CompleteReclaim(c.client)
 	return nil
 }

@@ -88,7 +88,7 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 		h.lockOwners = append(h.lockOwners, owner)
 	}
 	owner.open, owner.locks = parent, locks
-	delete(f.writeBackDeadlines, request.Client) // Linux flushes the file after each grant.
+	delete(f.skippedFlushes, request.Client) // Linux flushes the file after each grant.
 	t.saveRecord(f, h)
 	return advanceSequence(&owner.stateID), nil
 }

@@ -12,22 +12,41 @@ import (
 )
 
 // A process on a Linux host with layouts skips its flush if it exits during a state recovery, and tells no server.
-// With the option sync, that leaves its stores to a shared mapping dirty until the periodic write-back.
-// They change no size, so only a call that is ordered after the exit has to wait: a new open, a truncate
-// by name, or a lock. Each dirty page references its open, so the end of that open ends the wait.
+// With the option sync, that leaves two kinds of pages dirty until the periodic write-back: stores to a shared mapping,
+// which readers must see, and those of a write in which the process was killed, which only must not undo a later change.
+// Only a call that is ordered after the exit has to wait. Each dirty page references its open, so the end of that open ends the wait.
 
-// DelayAccessAfterRecovery delays other clients until deadline on each file that client may have mapped, unless locks order its use.
+// DelayScope selects the calls of other clients that wait for a skipped flush. Each scope includes the lower ones.
+type DelayScope int
+
+const (
+	// DelayNewWriters delays an open for writing and a truncate by name.
+	DelayNewWriters DelayScope = iota + 1
+	// DelayWriters also delays an exclusive lock.
+	DelayWriters
+	// DelayReaders also delays every other open and lock, for as long as the host may have the file mapped.
+	DelayReaders
+)
+
+// skippedFlush says that a host may have dirty pages of a file until deadline.
+type skippedFlush struct {
+	scope    DelayScope
+	deadline time.Time
+}
+
+// DelayAccessAfterRecovery delays other clients until deadline on each file that client has open for writing, unless locks order its use.
 // That holds if client has asked for a lock since its latest OPEN, or another client has the file open for writing too.
-func (t *Table) DelayAccessAfterRecovery(client clientstate.Key, deadline time.Time) {
-	index := t.findIndex(client)
-	if index == nil {
-		return
-	}
-	for id := range index.collectFiles() {
+// A file that client may have mapped gets mappedScope, and any other DelayNewWriters.
+func (t *Table) DelayAccessAfterRecovery(client clientstate.Key, mappedScope DelayScope, deadline time.Time) {
+	for _, id := range t.ListWriteOpens(client) {
 		t.visitHolder(client, id, func(f *file, h *holder) {
 			isOther := func(other *holder, _ *open) bool { return other != h }
-			if h.isMappable() && !h.usesLocks && f.collectAccess(isOther)&ShareWrite == 0 {
-				t.delayAccess(f, client, deadline)
+			switch {
+			case h.usesLocks || f.collectAccess(isOther)&ShareWrite != 0:
+			case h.isMappable():
+				t.delayAccess(f, client, skippedFlush{mappedScope, deadline})
+			default:
+				t.delayAccess(f, client, skippedFlush{DelayNewWriters, deadline})
 			}
 		})
 	}
@@ -37,34 +56,51 @@ func (t *Table) DelayAccessAfterRecovery(client clientstate.Key, deadline time.T
 func (t *Table) DelayAccessAfterUnlock(client clientstate.Key, id object.FileID, stateID nfs4.StateID, deadline time.Time) {
 	t.visitHolder(client, id, func(f *file, _ *holder) {
 		_, owner, _ := f.findLockOwner(client, stateID)
-		if owner != nil && owner.open.isMappable && slices.ContainsFunc(owner.locks, func(lock rangelock.Lock) bool { return lock.IsExclusive }) {
-			t.delayAccess(f, client, deadline)
+		if owner != nil && slices.ContainsFunc(owner.locks, func(lock rangelock.Lock) bool { return lock.IsExclusive }) {
+			t.delayAccess(f, client, skippedFlush{DelayReaders, deadline})
 		}
 	})
 }
 
-func (t *Table) delayAccess(f *file, client clientstate.Key, deadline time.Time) {
+func (t *Table) delayAccess(f *file, client clientstate.Key, flush skippedFlush) {
 	if inode, err := t.inodes.GetInode(f.id); err == nil && inode.Size == 0 && !t.observer.HasUnfinishedWrites(f.id) {
-		return // An empty file has no page.
+		return // Nobody writes the file, which serves only as a lock.
 	}
-	if f.writeBackDeadlines == nil {
-		f.writeBackDeadlines = map[clientstate.Key]time.Time{}
+	if f.skippedFlushes == nil {
+		f.skippedFlushes = map[clientstate.Key]skippedFlush{}
 	}
-	f.writeBackDeadlines[client] = deadline
+	flush.scope = max(flush.scope, f.skippedFlushes[client].scope)
+	f.skippedFlushes[client] = flush
 }
 
-// hasSkippedFlush reports whether a host other than client may have skipped a flush of f.
-func (f *file) hasSkippedFlush(client clientstate.Key) bool {
-	maps.DeleteFunc(f.writeBackDeadlines, func(writer clientstate.Key, deadline time.Time) bool {
+// hasSkippedFlush reports whether a call of client, whose lowest scope is scope, must wait for another host.
+func (f *file) hasSkippedFlush(client clientstate.Key, scope DelayScope) bool {
+	maps.DeleteFunc(f.skippedFlushes, func(writer clientstate.Key, flush skippedFlush) bool {
 		h := f.holderByClient[writer]
-		return h == nil || !h.isMappable() || time.Now().After(deadline)
+		return h == nil || h.getAccess()&ShareWrite == 0 || time.Now().After(flush.deadline)
 	})
-	for writer := range f.writeBackDeadlines {
-		if writer != client {
+	for writer, flush := range f.skippedFlushes {
+		if writer != client && flush.scope >= scope && (scope < DelayReaders || f.holderByClient[writer].isMappable()) {
 			return true
 		}
 	}
 	return false
+}
+
+// getOpenScope returns the lowest scope that delays new access.
+func getOpenScope(access Share) DelayScope {
+	if access&ShareWrite != 0 {
+		return DelayNewWriters
+	}
+	return DelayReaders
+}
+
+// getLockScope returns the lowest scope that delays lock.
+func getLockScope(lock rangelock.Lock) DelayScope {
+	if lock.IsExclusive {
+		return DelayWriters
+	}
+	return DelayReaders
 }
 
 func (h *holder) isMappable() bool {

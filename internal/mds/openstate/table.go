@@ -119,8 +119,7 @@ type file struct {
 	// writerGeneration counts the opens that have gained write access, and the changes of the size without an open.
 	writerGeneration uint64
 	reservations     []*lockReservation
-	// writeBackDeadlines holds, for each host that may have skipped a flush, the time by which it has written those pages.
-	writeBackDeadlines map[clientstate.Key]time.Time
+	skippedFlushes   map[clientstate.Key]skippedFlush
 }
 
 // holder is the state of one client in one file.
@@ -145,7 +144,7 @@ type holder struct {
 	revealed sizerefresh.Version
 	// writerCount is the number of opens that have gained write access, closed ones included.
 	writerCount int
-	// usesLocks means that the client has asked for a lock since the latest OPEN of a system call that can map the file.
+	// usesLocks means that the client has asked for a lock since the latest OPEN for writing of a system call.
 	usesLocks bool
 	// unlockTime is that of the latest Unlock.
 	unlockTime time.Time

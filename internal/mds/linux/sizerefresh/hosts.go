@@ -110,6 +110,15 @@ func (h *Hosts) EndRecovery(now time.Time, client clientstate.Key, file object.F
 	}
 }
 
+// RecordOtherRecovery records that client is ending a recovery for which no LOCK waits. Its queued requests arrive within stepTimeout.
+func (h *Hosts) RecordOtherRecovery(now time.Time, client clientstate.Key) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.recoveryByClient[client].isRunning(now) {
+		h.recoveryByClient[client] = recovery{stepTime: now.Add(stepTimeout)}
+	}
+}
+
 // RecordRequest reports whether a request of client that has arrived on slot may have waited for a recovery.
 // Such a request gets its slot when the recovery ends, before the LOCK is repeated, but can arrive after that.
 func (h *Hosts) RecordRequest(arrivalTime time.Time, client clientstate.Key, slot uint32) (mayHaveWaited bool) {

@@ -4,6 +4,8 @@ import socket
 import threading
 
 LAST_FRAGMENT_FLAG = 1 << 31
+# The result of a TEST_STATEID with one NFS4ERR_BAD_STATEID, which precedes the OPEN of a recovery.
+FAILED_TEST_STATEID = b"".join(word.to_bytes(4, "big") for word in (55, 0, 1, 10025))
 
 
 def read_records(connection):
