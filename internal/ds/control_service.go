@@ -43,7 +43,8 @@ func (s controlService) Probe(_ context.Context, request control.ProbeRequest) (
 	s.lastProbeTime.Store(new(time.Now()))
 	s.leases.applyRenewal(request.Lease)
 	s.state.changeState(func(state *serviceState) { state.advanceHistory(request.History) })
-	s.store.RaiseWatermark(request.Watermark)
+	s.readWatermark.Raise(request.Watermark)
+	s.store.RaiseWatermark(request.TombstoneWatermark)
 	history := s.state.getDurableState().history
 	statistics := s.store.GetStatistics()
 	return control.ProbeReply{

@@ -110,6 +110,9 @@ func (c *nfsConnection) serveRead(ctx context.Context, request *rpc.Request) {
 }
 
 func (c *nfsConnection) readObject(ctx context.Context, account usage.Account, handle filehandle.Handle, offset uint64, buffer []byte) (result nfs3.ReadResult, err error) {
+	if handle.Access == filehandle.AccessRead && handle.Epoch < c.readWatermark.Load() {
+		return result, fencing.ErrStale
+	}
 	operation := usage.Operation{Account: account}
 	defer c.endClientIO(&c.latencies.read, c.throttle.BeginClientIO(), &operation)
 	count, length, err := c.store.Read(handle.Object, convertToAccess(handle), offset, buffer)

@@ -232,3 +232,12 @@ func TestDeletedObjectAndExpiredHandleAreStale(t *testing.T) {
 	s.applyFence(object.Fence{Object: testObject, Epoch: 3, Purpose: object.FenceToDelete})
 	s.requireRefusal(s.signHandle(filehandle.AccessReadWrite, 4), nfs3.ErrStale)
 }
+
+func TestOnlyTombstoneWatermarkExpiresWriteHandleOfAbsentObject(t *testing.T) {
+	for watermark, expected := range map[object.Epoch]error{0: nil, 2: nfs3.ErrStale} {
+		s := startServer(t, Config{})
+		_, err := s.control.Probe(t.Context(), control.ProbeRequest{Header: s.getHeader(), Watermark: 2, TombstoneWatermark: watermark})
+		require.NoError(t, err)
+		require.ErrorIs(t, s.writeStable(s.signHandle(filehandle.AccessReadWrite, 1), 0, []byte{1}), expected)
+	}
+}

@@ -69,6 +69,8 @@ type server struct {
 
 	// lastProbeTime is the time of the last accepted probe, or nil.
 	lastProbeTime atomic.Pointer[time.Time]
+	// readWatermark expires older read handles. It need not be durable, because a handle names one run.
+	readWatermark object.Watermark
 	// bytesRead and bytesWritten count client I/O.
 	bytesRead, bytesWritten atomic.Uint64
 	latencies               clientLatencies

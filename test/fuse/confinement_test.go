@@ -71,3 +71,22 @@ func TestConfinedMountKeepsDeletedFileAcrossRestart(t *testing.T) {
 		require.Equal(t, "content", string(content))
 	}
 }
+
+func TestNarrowedHostOpensNothingFromItsCache(t *testing.T) {
+	cluster, mountPoint, administrator := startConfinedMount(t)
+	require.NoError(t, administrator.Mkdir(t.Context(), "/other", 0o755))
+	_, err := cluster.Admin().ListExports(t.Context()) // A later TLS handshake could outlast the cache lease.
+	require.NoError(t, err)
+	for range 3 {
+		require.NoError(t, openFile(t, mountPoint+"/run/sample", os.O_RDONLY).Close())
+	}
+	_, err = cluster.Admin().AddExport(t.Context(), "127.0.0.1,no-root-squash,path=/other")
+	require.NoError(t, err)
+	sample, openError := os.Open(mountPoint + "/run/sample")
+	if openError == nil {
+		sample.Close()
+	}
+	_, err = cluster.Admin().AddExport(t.Context(), "127.0.0.1,no-root-squash,path=/site/instrument")
+	require.NoError(t, err)
+	require.ErrorIs(t, openError, syscall.ESTALE)
+}

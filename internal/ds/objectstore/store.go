@@ -116,7 +116,7 @@ type Store struct {
 	tailBytes atomic.Int64
 
 	objectCount       atomic.Int64
-	watermark         atomic.Uint64
+	watermark         object.Watermark
 	serviceStateMutex sync.Mutex
 	serviceState      atomic.Pointer[[]byte]
 	damagedObjects    atomic.Pointer[[]object.ID]
@@ -268,16 +268,9 @@ func (s *Store) SetServiceState(state []byte) error {
 // RaiseWatermark expires older read accesses, and older accesses to absent
 // objects. It never waits for the disk: the watermark becomes durable together
 // with the first removal of a tombstone that relies on it.
-func (s *Store) RaiseWatermark(watermark object.Epoch) {
-	for {
-		previous := s.watermark.Load()
-		if uint64(watermark) <= previous || s.watermark.CompareAndSwap(previous, uint64(watermark)) {
-			return
-		}
-	}
-}
+func (s *Store) RaiseWatermark(watermark object.Epoch) { s.watermark.Raise(watermark) }
 
-func (s *Store) getWatermark() object.Epoch { return object.Epoch(s.watermark.Load()) }
+func (s *Store) getWatermark() object.Epoch { return s.watermark.Load() }
 
 // Statistics describes the health of a Store.
 type Statistics struct {

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -85,6 +87,10 @@ func (t *Table) commitChange(network netip.Prefix, replacement *override, revoke
 	})
 	if change.removesReader() {
 		revoker.ExpireReadHandles()
+	}
+	if change.removesRight() || change.removesReader() {
+		// A refused or revoked client can acknowledge no callback, and uses its cache until that lease expires.
+		time.Sleep(coherence.LeaseDuration)
 	}
 	return change, nil
 }

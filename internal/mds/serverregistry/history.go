@@ -114,7 +114,10 @@ func (h *history) checkPosition(ctx context.Context, identity control.Identity) 
 }
 
 func (r *Registry) makeProbe(header control.Header) control.ProbeRequest {
-	return control.ProbeRequest{Header: header, History: r.history.getPosition(), Watermark: object.Epoch(r.watermark.Load())}
+	return control.ProbeRequest{
+		Header: header, History: r.history.getPosition(),
+		TombstoneWatermark: r.tombstoneWatermark.Load(), Watermark: r.readWatermark.Load(),
+	}
 }
 
 // reportPositions sends each new log position to one data server, in rotation, until one

@@ -75,7 +75,8 @@ type Registry struct {
 	copyRoutes           sync.Map
 	reservations         spaceReservations
 	referenceSyncLatency atomic.Int64
-	watermark            atomic.Uint64
+	readWatermark        object.Watermark
+	tombstoneWatermark   object.Watermark
 	spaceSource          atomic.Pointer[func(recovery.Shortage) bool]
 }
 
@@ -100,7 +101,7 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 	r.servers.Store(&serverSet{byStore: map[object.StoreID]*server{}})
 	r.changed.Store(new(make(chan struct{})))
 	r.version.Store(1)
-	r.watermark.Store(uint64(config.InitialWatermark))
+	r.readWatermark.Raise(config.InitialWatermark)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// A monitor must not count the confirmations of an incomplete list.
@@ -297,7 +298,8 @@ func (r *Registry) updateStatistics() {
 			r.referenceSyncLatency.Store(int64(computeReferenceLatency(online)))
 		}
 		if time.Since(sampleTime) > handleLifetime {
-			r.raiseWatermark(sampleEpoch)
+			r.readWatermark.Raise(sampleEpoch)
+			r.tombstoneWatermark.Raise(sampleEpoch)
 			sampleTime, sampleEpoch = time.Now(), r.AllocateEpoch()
 		}
 	}

@@ -1,15 +1,5 @@
 package serverregistry
 
-import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
-
 // ExpireReadHandles makes each data server refuse all earlier read handles, from its next probe on.
-func (r *Registry) ExpireReadHandles() { r.raiseWatermark(r.AllocateEpoch()) }
-
-func (r *Registry) raiseWatermark(epoch object.Epoch) {
-	for {
-		previous := r.watermark.Load()
-		if uint64(epoch) <= previous || r.watermark.CompareAndSwap(previous, uint64(epoch)) {
-			return
-		}
-	}
-}
+// Write handles have an owner, whose revocation fences them, so those of other clients stay valid.
+func (r *Registry) ExpireReadHandles() { r.readWatermark.Raise(r.AllocateEpoch()) }

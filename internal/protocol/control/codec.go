@@ -106,6 +106,11 @@ func (v *ProbeRequest) CodeXDR(c *xdr.Codec) {
 		xdr.Uint64(c, &v.Lease.Epoch)
 		xdr.Int64(c, &v.Lease.End)
 	}
+	if c.HasMoreFields() {
+		xdr.Uint64(c, &v.TombstoneWatermark)
+	} else {
+		v.TombstoneWatermark = v.Watermark
+	}
 }
 
 // CodeXDR implements xdr.Value.

@@ -69,11 +69,13 @@ type ProbeRequest struct {
 	Header Header
 	// History is persisted in the background.
 	History HistoryPosition
-	// Watermark expires older read handles, and older handles of absent
-	// objects, so that the DS may drop tombstones below it.
+	// Watermark expires older read handles.
 	Watermark object.Epoch
 	// Lease starts or renews a lease, unless it is zero.
 	Lease object.Lease
+	// TombstoneWatermark also expires older handles of absent objects, so that the DS may drop tombstones
+	// below it. It is at most Watermark, which the previous release uses for both purposes.
+	TombstoneWatermark object.Epoch
 }
 
 // ProbeReply is the health of a DS. Counters start at zero in each run.
