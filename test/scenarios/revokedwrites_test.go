@@ -28,15 +28,13 @@ type unsavedWrites struct {
 	isEarly bool
 	// fencedData overwrites the end of the other mirror.
 	fencedData []byte
-	// writeEarly sends further writes before the revocation, unless it is nil.
-	writeEarly func(fenced, unfenced []harness.Mirror)
 }
 
 // loseFencedMirror saves content as "file". Its writer is revoked while the MDS cannot fence one mirror. The other is then lost.
-func (c *cluster) loseFencedMirror(content []byte, unsaved unsavedWrites) {
+func (c *cluster) loseFencedMirror(newWriter func(name string) *harness.ScriptedClient, content []byte, unsaved unsavedWrites) {
 	t := c.t
 	listener := c.runPartitionableServer("ds0")
-	file := c.NewScriptedClient("writer").CreateFile("file", content)
+	file := newWriter("writer").CreateFile("file", content)
 	unfencedIndex := slices.IndexFunc(c.ExplainFile("file").Mirrors, func(mirror admin.Mirror) bool { return mirror.ServerName == "ds0" })
 	require.ErrorIs(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"), admin.ErrBadRequest)
 	writeUnsaved := func() {
@@ -52,9 +50,6 @@ func (c *cluster) loseFencedMirror(content []byte, unsaved unsavedWrites) {
 
 	if len(unsaved.fencedData) > 0 {
 		c.WriteMirrors(file.Mirrors[1-unfencedIndex:][:1], uint64(len(content)-len(unsaved.fencedData)), unsaved.fencedData)
-	}
-	if unsaved.writeEarly != nil {
-		unsaved.writeEarly(file.Mirrors[1-unfencedIndex:][:1], file.Mirrors[unfencedIndex:][:1])
 	}
 	if unsaved.isEarly {
 		writeUnsaved()
@@ -83,7 +78,7 @@ func testUndoOfOverwrites(t *testing.T, fileSize, writeCount, writeSize int) {
 			t.Parallel()
 			c := startCluster(t, clustertest.Options{DataServerCount: 2})
 			files := contentByPath{"file": generateData(1, fileSize)}
-			c.loseFencedMirror(files["file"], unsavedWrites{data: generateData(2, writeCount*writeSize), count: writeCount, isEarly: isEarly})
+			c.loseFencedMirror(c.NewScriptedClient, files["file"], unsavedWrites{data: generateData(2, writeCount*writeSize), count: writeCount, isEarly: isEarly})
 			c.requireIntact(files)
 		})
 	}
@@ -126,10 +121,10 @@ func TestOnlyWritesOnEveryMirrorAreConfirmed(t *testing.T) {
 }
 
 // blockRepairByRevokedWrite is loseFencedMirror with a write that only that mirror has, so no undo gives the baseline.
-// Its writer has committed without receipts, so the MDS knows no log position either.
+// Its writer has the profile of the Go client but sends no receipts, so the MDS knows no log position either.
 func (c *cluster) blockRepairByRevokedWrite(content []byte) (unsaved []byte) {
 	unsaved = generateData(2, 8*kibibyte)
-	c.loseFencedMirror(content, unsavedWrites{data: unsaved, count: 1, fencedData: []byte("unsaved")})
+	c.loseFencedMirror(c.NewScriptedNativeClient, content, unsavedWrites{data: unsaved, count: 1, fencedData: []byte("unsaved")})
 	c.requireBlockedByRevokedWrites()
 	return unsaved
 }

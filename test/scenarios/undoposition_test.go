@@ -38,12 +38,7 @@ func (c *cluster) openWithRecordedContent(isLinux bool, content []byte) (file *h
 		require.NoError(c.t, file.TryCommitLayout(c.newContext(), uint64(len(content))))
 		return file, "Linux NFSv4.2 writer"
 	}
-	// A scripted client sends no receipts, so a verification stands for them.
-	file = c.NewScriptedClient("writer").CreateFile("file", content)
-	file.ReturnLayout()
-	c.WaitUntilVerified()
-	file.GetLayout()
-	return file, "writer"
+	return c.NewScriptedClient("writer").CreateFile("file", content), "writer"
 }
 
 // requireUndoByPosition revokes a writer while the server of one mirror is paused. The writer then overwrites

@@ -194,8 +194,8 @@ func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, start, end 
 	if !layoutstate.AcceptsCommit(file, key, layoutID) {
 		return errNoLayout
 	}
-	if len(receipts) == 0 {
-		file.RecordWritesWithoutReceipts()
+	if len(receipts) == 0 && !file.RecordWritesWithoutReceipts() {
+		return errRolledBack
 	}
 	for _, received := range receipts {
 		if !file.RecordReceipt(received.Store, received.sequence) {

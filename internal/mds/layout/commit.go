@@ -41,6 +41,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	}
 	defer m.Files.Unlock(entry)
 	end, writeTime := m.queryCommittedWrites(entry, client, end)
+	answered := m.queryReceipts(entry, client)
 	if !layoutstate.AcceptsCommit(entry.File, client, layoutID) {
 		if args.Reclaim {
 			return nil, nfs4.ErrReclaimBad
@@ -50,7 +51,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		}
 		return nil, nfs4.ErrBadLayout
 	}
-	body, err := m.recordCommitBody(entry, args.Body, clearSetIDBits)
+	body, err := m.recordCommitBody(entry, args.Body, clearSetIDBits, answered...)
 	if err != nil {
 		return nil, err
 	}
@@ -93,10 +94,10 @@ func (m *Manager) isCommitRepeated(entry *filestate.Entry, client clientstate.Ke
 }
 
 // CanCommitWithoutWait implements nfsserver.Layouts. It refuses every Linux host, because the
-// recall for which recallDuringCommit waits can become due at any time.
+// recall for which recallDuringCommit waits can become due at any time. A standard client waits in queryReceipts.
 func (m *Manager) CanCommitWithoutWait(client clientstate.Key, file object.FileID) bool {
 	return m.Files.MatchesIdleEntry(file, func(entry *filestate.Entry) bool {
-		return entry.File.IsHeldBy(client) && !entry.File.Intent.SavesWithoutCommit
+		return entry.File.IsHeldBy(client) && entry.File.Intent.UsesWriteBack
 	})
 }
 

@@ -1,16 +1,42 @@
 package layout
 
 import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
+// queryReceipts records the sequence numbers of the mirrors in place of the receipts of a standard NFS client, and returns
+// the answered queries. Each mirror has acknowledged the writes before their commit arrived, so its number covers them.
+// It unlocks entry for the queries, which end when a server is found to be down.
+func (m *Manager) queryReceipts(entry *filestate.Entry, client clientstate.Key) (answered []recovery.Fence) {
+	if !entry.File.IsHeldBy(client) || entry.File.Intent.UsesWriteBack || entry.File.Intent.SavesWithoutCommit {
+		return nil
+	}
+	queries := entry.File.PlanReceiptQueries()
+	m.Files.Suspend(entry)
+	defer m.Files.Resume(entry)
+	if m.Leader.WaitDurable(m.ctx) != nil { // A query carries the epoch of the latest grant.
+		return nil
+	}
+	results, _ := m.Registry.Fence(queries) // It fails only with the term, and then has no results.
+	for index, result := range results {
+		if result.Err == nil {
+			answered = append(answered, queries[index])
+		}
+	}
+	return answered
+}
+
 // recordCommitBody is clearEarlierSetIDBits and recordReceipts for the body of a LAYOUTCOMMIT. It returns the decoded body.
-func (m *Manager) recordCommitBody(entry *filestate.Entry, encoded []byte, clearSetIDBits func() error) (body nfs4.CommitBody, _ error) {
+func (m *Manager) recordCommitBody(entry *filestate.Entry, encoded []byte, clearSetIDBits func() error, answered ...recovery.Fence) (body nfs4.CommitBody, _ error) {
 	if len(encoded) == 0 {
-		entry.File.RecordWritesWithoutReceipts()
+		if !entry.File.RecordWritesWithoutReceipts(answered...) {
+			return body, nfs4.ErrIO
+		}
 		m.Files.Flush(entry)
 	} else if xdr.Unmarshal(encoded, &body) != nil {
 		return body, nfs4.ErrBadXDR

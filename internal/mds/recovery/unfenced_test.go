@@ -156,3 +156,23 @@ func TestUndoneMirrorIsTheLastResortAndMakesTheNextWriterRepeat(t *testing.T) {
 	f.ReturnIntent(writer)
 	requireCommit(true)
 }
+
+func TestCommitWithoutReceiptsHasAPositionOnlyIfTheMirrorAnsweredInTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		answerCount int
+		expected    positionState
+	}{"answer": {2, positionOpen}, "no answer": {1, positionUnknown}} {
+		f := newVerifiedFile(t, 2)
+		f.requireGrant(writer)
+		queries := f.PlanReceiptQueries()
+		require.True(t, f.RecordWritesWithoutReceipts(queries[:test.answerCount]...))
+		f.markUnfencedMirrors()
+		state := &f.findMirrorOnStore(queries[1].Store).UnfencedState
+		require.Equal(t, test.expected, state.Position, name)
+
+		require.True(t, f.RecordWritesWithoutReceipts(queries...))
+		require.Equal(t, positionUnknown, state.Position, "an undo would remove the writes of the late commit")
+		state.Position = positionSent
+		require.False(t, f.RecordWritesWithoutReceipts(queries...))
+	}
+}

@@ -14,6 +14,7 @@ import (
 //
 // Linux sends no receipts, so its data servers have each flush recorded before they reply. Only a restore
 // of the metadata or an upgrade leaves a run without those records; see Environment.IsRunConfirmed.
+// For any other client without receipts, the MDS asks the mirrors for their numbers at each commit.
 
 // mayHideRollback reports whether only another mirror can show that m holds all saved writes.
 func (m *Mirror) mayHideRollback() bool {
@@ -95,16 +96,34 @@ func (t *mirrorTrust) trackLinuxWrites(mirror *Mirror, server Server) {
 	}
 }
 
-// RecordWritesWithoutReceipts records that the holder of the intent commits writes without receipts.
-func (t *mirrorTrust) RecordWritesWithoutReceipts() {
-	if t.Intent.SavesWithoutCommit {
-		return // trackLinuxWrites accounts for them.
+// PlanReceiptQueries returns the status queries whose replies replace the receipts of a commit.
+// A mirror that has restarted gets none, because its present run may lack the committed writes.
+func (t *mirrorTrust) PlanReceiptQueries() []Fence {
+	return t.makeStatusQueries(t.selectMirrors(func(mirror *Mirror) bool { return mirror.ReceivesWrites() && !mirror.IsSuspect }))
+}
+
+// RecordWritesWithoutReceipts precedes a commit without receipts. answered are the queries of PlanReceiptQueries that
+// have succeeded since its arrival. It returns false if the commit must be refused, because an undo may have removed its writes.
+func (q *grantQueue) RecordWritesWithoutReceipts(answered ...Fence) bool {
+	if q.Intent.SavesWithoutCommit {
+		return true // trackLinuxWrites accounts for them.
 	}
-	for index := range t.Mirrors {
-		if mirror := &t.Mirrors[index]; mirror.ReceivesWrites() {
-			t.markUnwitnessed(mirror)
+	for _, mirror := range q.selectMirrors((*Mirror).ReceivesWrites) {
+		switch state := &mirror.UnfencedState; state.Position {
+		case positionUnknown:
+		case positionOpen:
+			// SavedSequence may precede these writes, and a later number may cover revoked ones.
+			state.Position = positionUnknown
+			q.markChanged()
+		case positionSent:
+			q.refuseCommit()
+			return false
+		}
+		if !slices.ContainsFunc(answered, func(query Fence) bool { return query.Object.Serial == mirror.Serial && query.Store == mirror.Store }) {
+			q.trust.markUnwitnessed(mirror)
 		}
 	}
+	return true
 }
 
 // recordAdoptedWrites follows the choice of a source, whose uncommitted writes thereby become
