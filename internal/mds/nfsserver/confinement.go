@@ -26,11 +26,16 @@ func (c *compound) findRoot() (object.FileID, error) {
 	if !c.isConfined() {
 		return namespace.RootID, nil
 	}
-	root, err := c.namespace.ResolveDirectory(c.peer.access.Path)
-	if err != nil {
-		c.view.IncludePendingChanges()
+	for {
+		root, err := c.namespace.ResolveDirectory(c.peer.access.Path)
+		if err != nil {
+			c.view.IncludePendingChanges()
+		}
+		if err != nil || !c.watch.isActive || c.watch.root == root {
+			return root, err
+		}
+		c.watchBoundary(root) // A rename can precede the watch, so the path is resolved again.
 	}
-	return root, err
 }
 
 func (c *compound) executePutRootFH() error {
@@ -101,16 +106,11 @@ func (c *compound) recordConfinedOpens(removed namespace.TypedID) {
 
 // watchBoundary makes a rename that takes a directory out of the subtree discard the client's whole
 // cache. That rename changes no subject below the directory, so those would stay usable.
-func (c *compound) watchBoundary() {
-	if !c.isConfined() {
-		return
-	}
-	// After an error, or a rename before the watch, the following PUTFH fails.
-	if root, err := c.findRoot(); err == nil {
-		ancestors, _ := c.namespace.ListAncestors(root)
-		for _, directory := range ancestors {
-			c.cacheLeases.Watch(c.client, coherence.NewBoundarySubject(directory))
-		}
+func (c *compound) watchBoundary(root object.FileID) {
+	c.watch.root = root
+	ancestors, _ := c.namespace.ListAncestors(root) // After an error, the path no longer resolves to root.
+	for _, directory := range ancestors {
+		c.cacheLeases.Watch(c.client, coherence.NewBoundarySubject(directory))
 	}
 }
 

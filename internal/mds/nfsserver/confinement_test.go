@@ -156,3 +156,23 @@ func TestRenamesWithinTheSubtreeNeverMakeAFileStale(t *testing.T) {
 		directory, name = next, nextName
 	}
 }
+
+func TestRootThatAppearsDuringCompoundIsWatched(t *testing.T) {
+	s := newConfinedTree(t)
+	held := s.createRegularFile(s.root, "held")
+	s.client.mustOpen(held, &nfs4.OpenArgs{Claim: nfs4.ClaimFH, ShareAccess: nfs4.ShareAccessRead})
+	var renewed nfs4.RenewCacheResult
+	newRenewal := func() nfs4.Operation {
+		return newOperation(&nfs4.RenewCacheArgs{Applied: renewed.Invalidations.End}, &renewed)
+	}
+	s.moveEntry(namespace.RootID, s.outer, "root")
+	s.client.mustCall(newRenewal())
+	s.fake.waitInCommit = func() { s.moveEntry(s.outer, namespace.RootID, "root") }
+	commit := &nfs4.LayoutCommitArgs{LayoutType: nfs4.LayoutTypeFlexFiles, LastWriteOffset: new(uint64)}
+	s.client.mustCall(newRenewal(), putFile(held), newOperation(commit, new(nfs4.LayoutCommitResult)), putFile(s.inner))
+
+	applied := renewed.Invalidations.End
+	s.moveEntry(s.root, s.outer, "inner")
+	s.client.mustCall(newRenewal())
+	require.Greater(t, renewed.Invalidations.GetStartSequence(), applied.Sequence, "only a gap discards the cached entries of the directory")
+}
