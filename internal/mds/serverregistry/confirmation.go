@@ -182,7 +182,7 @@ func (s *server) confirmMetadata(ctx context.Context, client *control.Client, id
 	if r.IsConfirmed() {
 		return nil
 	}
-	s.contact.Store(&contact{name: identity.Name, failureDomain: identity.FailureDomain, hasOldDisk: hasOldDisk})
+	s.contact.Store(&contact{name: identity.Name, failureDomain: r.domains.getSpelling(identity.FailureDomain), hasOldDisk: hasOldDisk})
 	r.checkConfirmation()
 	r.notifyChange()
 	select {

@@ -5,6 +5,7 @@
 package nodename
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
 
@@ -34,5 +35,6 @@ func GetKey(name string) string {
 			key.WriteString(match[0])
 		}
 	}
-	return key.String()
+	// Only the empty name has the empty key, because that domain is shared with no other server.
+	return cmp.Or(key.String(), Clean(name))
 }

@@ -25,3 +25,7 @@ func TestKeyIsEqualOnlyForSpellingsOfOneName(t *testing.T) {
 func TestCleanKeepsVisibleSpelling(t *testing.T) {
 	require.Equal(t, "Rack 01", Clean("\ufeff Rack \u200b01\u00a0\r"))
 }
+
+func TestNameOfOnlyPunctuationDiffersFromTheEmptyName(t *testing.T) {
+	require.NotEqual(t, GetKey(""), GetKey("-"))
+}
