@@ -19,6 +19,10 @@ A connection whose verdict changes is closed, so no request pays for a lookup. T
 permissions and its data server handles. Ending the lease removes all of these with existing code, at the price of the locks on files
 that the host may still use. Read handles have no owner, so all expire, but only if someone has lost a right to read.
 
+That expiry first shared its watermark with the tombstones. It then also refused other hosts' first writes to new files, which were repaired
+for no reason. The probe now has two watermarks; the earlier field is the higher one, so a data server of the third release still expires the reads.
+A revoked client can acknowledge no callback, so the command waits for one cache lease of 100 ms before it returns.
+
 ## Subtrees
 
 | Option | Result |

@@ -40,12 +40,32 @@ The disk space for rewriting the pinned blocks is taken from the free space as t
 | 12.4, 14.3, 15.2 | 21.0, 23.1, 21.5 | 16.8, 17.3, 15.3 |
 
 Six further pairs gave medians of 13.4 µs before and 14.9 µs after, and 53,000 writes/s (46,000 to 58,000) against 46,000 (41,000 to 61,000).
-The cost in a whole cluster was not measured.
+Six alternating pairs on an idle machine with 32 cores confirmed a cost. Medians, and the range of the writes/s:
+
+| Medium | Before (aa562a48) | After (0f1f7e74) |
+|---|---|---|
+| Disk | 77,000 writes/s (66,000 to 87,000), 18.4 µs | 71,000 (64,000 to 84,000), 19.5 µs; slower in 4 of 6 pairs |
+| tmpfs | 104,000 writes/s (90,000 to 112,000), 12.6 µs | 87,000 (84,000 to 101,000), 14.3 µs; slower in 6 of 6 pairs |
+
+A profile has 6% of the CPU time in `mergeAppend`, which is a third of `applyRecord`. It copies the entry into the index at each append.
+Storing merged entries only at a checkpoint would avoid that, and has not been tried. The cost in a whole cluster was not measured.
+
+## Clients without receipts
+
+At first a standard NFS client had no position, so reordered writes that the subset search had undone waited for `accept-unsaved`.
+
+| Option | Result |
+|---|---|
+| A user ID in its layouts makes the DS wait for the record of each flush, as for Linux | Dropped on paper. A DS of the third release, or a client that sends another ID, would get a position that precedes saved writes. |
+| **The MDS queries the mirrors before it accepts the commit** | Chosen. Such a client saves nothing without a commit, and a missing answer only leaves the position unknown. A commit costs one more round trip, which was not measured. |
+
+An answer from after the revocation can cover revoked writes, so such a late commit makes the position unknown. It is refused once a fence has carried the position.
 
 ## Limits
 
 - Unsaved writes from before the revocation can differ between A and the undone B. A reader may have seen one on A, even one that B had too.
-- No position is known for a client that is not Linux and commits without receipts, after a restore of the metadata, or on a data server of the third release.
+- No position is known after a commit without receipts that the mirror did not answer, or whose client states no implementation name and so counts as the Go client,
+  after a restore of the metadata, or on a data server of the third release.
   An overwritten block can also be damaged. Such a file still waits for `accept-unsaved`, unless a prefix of B's log has A's digest.
 
 ## Tests
