@@ -64,8 +64,7 @@ An answer from after the revocation can cover revoked writes, so such a late com
 ## Limits
 
 - Unsaved writes from before the revocation can differ between A and the undone B. A reader may have seen one on A, even one that B had too.
-- No position is known after a commit without receipts that the mirror did not answer, or whose client states no implementation name and so counts as the Go client,
-  after a restore of the metadata, or on a data server of the third release.
+- No position is known after a commit without receipts that the mirror did not answer, after a restore of the metadata, or on a data server of the third release.
   An overwritten block can also be damaged. Such a file still waits for `accept-unsaved`, unless a prefix of B's log has A's digest.
 
 ## Tests

@@ -15,6 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
@@ -28,6 +29,8 @@ type unsavedWrites struct {
 	isEarly bool
 	// fencedData overwrites the end of the other mirror.
 	fencedData []byte
+	// commitsDuringPartition repeats the layout commit while the MDS cannot ask the unfenced mirror for its sequence number.
+	commitsDuringPartition bool
 }
 
 // loseFencedMirror saves content as "file". Its writer is revoked while the MDS cannot fence one mirror. The other is then lost.
@@ -56,6 +59,10 @@ func (c *cluster) loseFencedMirror(newWriter func(name string) *harness.Scripted
 	}
 	listener.setPartition(true, true)
 	harness.WaitUntil(t, "the MDS has lost ds0", func() bool { return !c.getServerStatus("ds0").IsOnline })
+	if unsaved.commitsDuringPartition {
+		// The MDS applies the commit, but acknowledges nothing without ds0, which is one of its two witnesses.
+		require.ErrorIs(t, file.TryCommitLayout(c.newContext(), uint64(len(content))), nfs4.ErrDelay)
+	}
 	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
 	c.waitForSource("file")
 	if !unsaved.isEarly {
@@ -121,10 +128,10 @@ func TestOnlyWritesOnEveryMirrorAreConfirmed(t *testing.T) {
 }
 
 // blockRepairByRevokedWrite is loseFencedMirror with a write that only that mirror has, so no undo gives the baseline.
-// Its writer has the profile of the Go client but sends no receipts, so the MDS knows no log position either.
+// A commit has no receipt for the other mirror, so the MDS knows no log position either.
 func (c *cluster) blockRepairByRevokedWrite(content []byte) (unsaved []byte) {
 	unsaved = generateData(2, 8*kibibyte)
-	c.loseFencedMirror(c.NewScriptedNativeClient, content, unsavedWrites{data: unsaved, count: 1, fencedData: []byte("unsaved")})
+	c.loseFencedMirror(c.NewScriptedClient, content, unsavedWrites{data: unsaved, count: 1, fencedData: []byte("unsaved"), commitsDuringPartition: true})
 	c.requireBlockedByRevokedWrites()
 	return unsaved
 }
@@ -138,7 +145,7 @@ func (c *cluster) requireBlockedByRevokedWrites() {
 
 func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, RecallTimeout: time.Hour})
 	files := contentByPath{"file": generateData(1, mebibyte)}
 	unsaved := c.blockRepairByRevokedWrite(files["file"])
 	c.requireUnavailable(files)

@@ -182,3 +182,12 @@ func (c *cluster) waitForSource(path string) {
 		return slices.ContainsFunc(c.ExplainFile(path).History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
 	})
 }
+
+// A third-party client that states no implementation name gets the profile of the Go client, but sends no receipts.
+func TestUndoByPositionNeedsNoImplementationName(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	files := contentByPath{"file": generateData(1, mebibyte)}
+	c.loseFencedMirror(c.NewScriptedNativeClient, files["file"], unsavedWrites{data: generateData(2, 8*kibibyte), count: 1, fencedData: []byte("unsaved")})
+	c.requireIntact(files)
+}

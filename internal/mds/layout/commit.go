@@ -41,7 +41,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	}
 	defer m.Files.Unlock(entry)
 	end, writeTime := m.queryCommittedWrites(entry, client, end)
-	answered := m.queryReceipts(entry, client)
+	answered := m.queryReceipts(entry, client, args.Body)
 	if !layoutstate.AcceptsCommit(entry.File, client, layoutID) {
 		if args.Reclaim {
 			return nil, nfs4.ErrReclaimBad
@@ -94,10 +94,13 @@ func (m *Manager) isCommitRepeated(entry *filestate.Entry, client clientstate.Ke
 }
 
 // CanCommitWithoutWait implements nfsserver.Layouts. It refuses every Linux host, because the
-// recall for which recallDuringCommit waits can become due at any time. A standard client waits in queryReceipts.
-func (m *Manager) CanCommitWithoutWait(client clientstate.Key, file object.FileID) bool {
+// recall for which recallDuringCommit waits can become due at any time. A commit without a body waits in queryReceipts.
+func (m *Manager) CanCommitWithoutWait(client clientstate.Key, file object.FileID, arguments nfs4.Args) bool {
+	if commit, isCommit := arguments.(*nfs4.LayoutCommitArgs); isCommit && len(commit.Body) == 0 {
+		return false
+	}
 	return m.Files.MatchesIdleEntry(file, func(entry *filestate.Entry) bool {
-		return entry.File.IsHeldBy(client) && entry.File.Intent.UsesWriteBack
+		return entry.File.IsHeldBy(client) && !entry.File.Intent.SavesWithoutCommit
 	})
 }
 

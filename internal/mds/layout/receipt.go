@@ -12,8 +12,8 @@ import (
 // queryReceipts records the sequence numbers of the mirrors in place of the receipts of a standard NFS client, and returns
 // the answered queries. Each mirror has acknowledged the writes before their commit arrived, so its number covers them.
 // It unlocks entry for the queries, which end when a server is found to be down.
-func (m *Manager) queryReceipts(entry *filestate.Entry, client clientstate.Key) (answered []recovery.Fence) {
-	if !entry.File.IsHeldBy(client) || entry.File.Intent.UsesWriteBack || entry.File.Intent.SavesWithoutCommit {
+func (m *Manager) queryReceipts(entry *filestate.Entry, client clientstate.Key, encodedBody []byte) (answered []recovery.Fence) {
+	if len(encodedBody) > 0 || !entry.File.IsHeldBy(client) || entry.File.Intent.SavesWithoutCommit {
 		return nil
 	}
 	queries := entry.File.PlanReceiptQueries()

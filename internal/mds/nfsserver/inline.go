@@ -19,7 +19,7 @@ func (c *compound) canRunInline(arguments nfs4.Args) bool {
 		// The ancestors that a confined host's check reads may be on the disk.
 		return err != nil || !c.isConfined() && c.namespace.IsInodeIdle(file)
 	case *nfs4.LayoutCommitArgs, *nfs4.AnnounceAppendArgs, *nfs4.CommitSupersededArgs:
-		return c.leader.HasSpareCapacity() && c.layouts.CanCommitWithoutWait(c.client, c.current.file)
+		return c.leader.HasSpareCapacity() && c.layouts.CanCommitWithoutWait(c.client, c.current.file, arguments)
 	case *nfs4.RenewCacheArgs:
 		return !c.isConfined()
 	case *nfs4.GetAttrArgs:

@@ -31,7 +31,7 @@ type Layouts interface {
 	AnnounceAppend(client clientstate.Key, file object.FileID, args *nfs4.AnnounceAppendArgs, clearSetIDBits func() error) error
 	CommitSuperseded(client clientstate.Key, file object.FileID, args *nfs4.CommitSupersededArgs, clearSetIDBits func() error) error
 	// CanCommitWithoutWait never blocks. It reports whether CommitLayout needs no disk, client or data server.
-	CanCommitWithoutWait(client clientstate.Key, file object.FileID) bool
+	CanCommitWithoutWait(client clientstate.Key, file object.FileID, arguments nfs4.Args) bool
 	// ReturnLayout applies the stateid rules of RFC 9737. file is 0 unless the
 	// return type is nfs4.ReturnFile.
 	ReturnLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error)

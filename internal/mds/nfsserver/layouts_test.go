@@ -89,7 +89,7 @@ func (f *fakeLayouts) CommitLayout(client clientstate.Key, file object.FileID, a
 	return new(nfs4.LayoutCommitResult), clearSetIDBits()
 }
 
-func (f *fakeLayouts) CanCommitWithoutWait(clientstate.Key, object.FileID) bool {
+func (f *fakeLayouts) CanCommitWithoutWait(clientstate.Key, object.FileID, nfs4.Args) bool {
 	return f.waitInCommit == nil
 }
 
