@@ -27,7 +27,7 @@ silly-renamed link takes one more, because its close sets a barrier without a re
 | One reopen | 2 |
 | Two reopens | 0 |
 
-The refusal of overlapping GETATTRs and its three timers are deleted. The [empty attributes](partial-attributes-lose-locked-append.md) before a CLOSE, in a listing and
+The refusal of overlapping GETATTRs now applies only under a lock of another file. The [empty attributes](partial-attributes-lose-locked-append.md) before a CLOSE, in a listing and
 [in a reclaim](restart-lets-locked-append-overwrite.md) stay, because a `stat` without a lock needs them too.
 
 Declaring a monotonic change attribute would also make Linux accept the discarded replies. It was rejected from the source: neither a write to a DS nor an `O_DIRECT` write raises the host's value,
@@ -51,10 +51,14 @@ or an exiting thread that is preempted between its flush and its LOCKU for the r
 **A wrong guess.** The first version took a LOCKU for such an exit only if it arrived before the refreshed lock was granted. The script then failed 1 of 10 runs, probably because the
 repeated LOCK overtook it. A queued request has its session slot before that LOCK is sent, so the first request on each slot up to the LOCK's `sa_highest_slotid` now counts too.
 
-## Two regressions that the independent test found
+## Regressions that the independent test found
 
 - **A killed `write`.** The first version delayed only files with `O_RDWR`. But a busy writer waits in `write` through every recovery, and a kill then leaves its page dirty.
   The write-back overwrote another host's saved append for 1 of 40 killed jobs, in 2 of 2 runs. Writers of the other files now wait too, and their readers do not.
   `linux/kill-during-size-refresh-keeps-later-writes` has the case. The recovery for a [read after a truncate](read-beyond-truncate-gives-zeros.md) still protects only locked files.
 - **A lost notification.** A recovery drains the backchannel, so CB_NOTIFY_LOCK for another file got `NFS4ERR_DELAY`, and its waiter slept for 30 s.
   The MDS now repeats it (`linux/size-refresh-drops-lock-notification`).
+- **A separate lock file.** The first version deleted the refusal of overlapping GETATTRs, on the wrong guess that such an append sends none. Beside renames, 18 of 200 records were then lost, against none before.
+  A refresh cannot reach a file that is not locked, so the refusal is back for that case (`linux/lock-file-lets-append-overwrite`).
+  That passed 9 of 9 runs. Such an append stays unsafe, as one without a lock is: with `CALL=setxattr`, 1 to 9 records were lost in 7 runs, and 2 to 4 in 3 runs of ca1c134a.
+- **Hosts that have lost `linux-sync`.** Each refresh marked all their other files, so two hosts with several locked logs blocked each other for over 200 s. Files with locks now get no mark.

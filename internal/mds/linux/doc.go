@@ -4,6 +4,7 @@
 // Package nfsserver uses these for the host's caches:
 //
 //   - sizerefresh makes the host fetch the size before it gets a lock.
+//   - attributebarrier makes it repeat a GETATTR whose size it would discard.
 //   - namecache finds the requests that may use a removed name.
 //   - sillyrename joins the two RENAMEs that replace an open file.
 //

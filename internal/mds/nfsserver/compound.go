@@ -12,7 +12,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -68,8 +67,8 @@ type compound struct {
 	hasReplayRecord bool
 	// isReplyHeld means that the reply must wait for the log witnesses.
 	isReplyHeld bool
-	// barrierFiles lists the files on which a Linux host sets an attribute barrier after the reply.
-	barrierFiles []object.FileID
+	// finishBarrierOperation, if set, runs when the reply is sent.
+	finishBarrierOperation func()
 	// mayFollowSkippedFlush means that the request may have waited for a size refresh, during which an exit skips its flush.
 	mayFollowSkippedFlush bool
 
@@ -152,7 +151,9 @@ func (c *compound) finishRequest(durabilityErr error) {
 
 func (c *compound) sendReply(durabilityErr error) {
 	c.recordLatency()
-	c.finishBarrierOperations()
+	if c.finishBarrierOperation != nil {
+		c.finishBarrierOperation()
+	}
 	if c.isReplyHeld {
 		c.peer.heldReplyCount.Add(-1)
 	}

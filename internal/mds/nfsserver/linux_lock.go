@@ -18,9 +18,8 @@ import (
 func (c *compound) acquireLock(inode *namespace.Inode, request openstate.LockRequest) (nfs4.StateID, error) {
 	if request.NeedsCurrentSize = !request.IsReclaim && c.isCachedByLinux(inode); request.NeedsCurrentSize {
 		request.Barriers = sizerefresh.Barriers{
-			OperationTime: c.sizeRefreshes.GetOperationTime(c.client, inode.ID),
-			// The locked descriptor needs another link than the temporary one.
-			MayHaveTemporaryLink: inode.LinkCount > 1 && inode.NameRemovalCount > 0,
+			OperationTime:        c.sizeRefreshes.GetOperationTime(c.client, inode.ID),
+			MayHaveTemporaryLink: mayHaveTemporaryLink(inode),
 		}
 	}
 	for {
@@ -56,7 +55,7 @@ func (c *compound) confirmSize(request openstate.LockRequest, refresh *sizerefre
 	case !c.sizeRefreshes.AdmitRecovery(time.Now(), c.client, file):
 		return version, errRetryAtOnce
 	case c.skipsFlushInRecovery():
-		c.protectDirtyPages(file)
+		c.protectDirtyPages()
 	}
 	c.opens.RequestReopen(c.client, file, request.StateID)
 	return version, nfs4.ErrBadStateID
@@ -99,17 +98,16 @@ func (c *compound) skipsFlushInRecovery() bool {
 	return c.profile.Has(clientstate.UsesKernelLayoutDriver) && !c.isRelayed()
 }
 
-// protectDirtyPages precedes the recovery for a LOCK, before which the host has flushed lockedFile.
-func (c *compound) protectDirtyPages(lockedFile object.FileID) {
+// protectDirtyPages precedes the recovery for a LOCK.
+func (c *compound) protectDirtyPages() {
 	if c.sessions.GetDataPath(c.client) == clientstate.PathDirect {
 		c.opens.DelayAccessAfterRecovery(c.client, openstate.DelayReaders, time.Now().Add(flushbarrier.WriteBackTimeout))
 		return
 	}
-	c.recordStateRecovery(c.client, func(client clientstate.Key, file object.FileID) {
-		if file != lockedFile {
-			c.layouts.RecordStateRecovery(client, file)
-		}
-	})
+	// Without sync, the dirty pages can also extend a file, so its attributes must wait too.
+	for _, file := range c.opens.ListFilesWithoutLocks(c.client) {
+		c.layouts.RecordStateRecovery(c.client, file)
+	}
 }
 
 // protectKilledWrites follows a reclaim or a reconnect of client, for the files that recordStateRecovery omits.
@@ -124,49 +122,10 @@ func (c *compound) protectKilledWrites(client clientstate.Key) {
 func (c *compound) examineUnlock(file object.FileID, stateID nfs4.StateID, byteRange rangelock.Range) {
 	isWholeFile := byteRange.First == 0 && byteRange.GetLength() == nfs4.LengthToEOF
 	if isWholeFile && c.mayFollowSkippedFlush {
-		c.opens.DelayAccessAfterUnlock(c.client, file, stateID, time.Now().Add(flushbarrier.WriteBackTimeout))
-	}
-}
-
-// admitBarrierOperation precedes each operation. It refuses one that would make a Linux host discard the size from a reopen.
-func (c *compound) admitBarrierOperation(args nfs4.Args) error {
-	if !c.profile.Has(clientstate.CachesAttributes) {
-		return nil
-	}
-	for _, file := range c.listBarrierFiles(args) {
-		if !c.sizeRefreshes.AdmitBarrierOperation(time.Now(), c.client, file) {
-			return errRetryAtOnce
+		scope := openstate.DelayReaders
+		if c.sessions.GetDataPath(c.client) != clientstate.PathDirect {
+			scope = openstate.DelayAll
 		}
-		c.barrierFiles = append(c.barrierFiles, file)
+		c.opens.DelayAccessAfterUnlock(c.client, file, stateID, scope, time.Now().Add(flushbarrier.WriteBackTimeout))
 	}
-	return nil
-}
-
-// finishBarrierOperations precedes the reply, which can follow the operations much later.
-func (c *compound) finishBarrierOperations() {
-	for _, file := range c.barrierFiles {
-		c.sizeRefreshes.RecordBarrierOperation(time.Now(), c.client, file)
-	}
-}
-
-// listBarrierFiles returns the files on which args makes Linux set an attribute barrier.
-func (c *compound) listBarrierFiles(args nfs4.Args) (files []object.FileID) {
-	var locations []namespace.Location
-	switch args := args.(type) {
-	case *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
-		return []object.FileID{c.current.file}
-	case *nfs4.RenameArgs:
-		locations = []namespace.Location{{Directory: c.saved.file, Name: args.OldName}, {Directory: c.current.file, Name: args.NewName}}
-	case *nfs4.RemoveArgs:
-		locations = []namespace.Location{{Directory: c.current.file, Name: args.Name}}
-	}
-	for _, location := range locations {
-		if location.Directory == 0 {
-			return nil
-		}
-		if inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name); err == nil {
-			files = append(files, inode.ID)
-		}
-	}
-	return files
 }

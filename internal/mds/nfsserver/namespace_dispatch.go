@@ -30,7 +30,7 @@ func (c *compound) executeNamespaceOperation(args nfs4.Args) (xdr.Value, error) 
 	case *nfs4.AccessArgs:
 		return c.executeAccess(args)
 	case *nfs4.GetAttrArgs:
-		return c.executeGetAttr(args)
+		return c.executeOrderedGetAttr(args)
 	case *nfs4.VerifyArgs:
 		return nil, c.compareAttributes(&args.Attributes, nil, nfs4.ErrNotSame)
 	case *nfs4.NVerifyArgs:

@@ -17,6 +17,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/cachelease"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/attributebarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/namecache"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sillyrename"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
@@ -71,6 +72,7 @@ type Server struct {
 	sillyRenames       sillyrename.Table
 	nameHistory        *namecache.History
 	sizeRefreshes      *sizerefresh.Hosts
+	attributeBarriers  attributebarrier.Table
 	// relayMemory limits the connections of the hosts without clientstate.PathDirect.
 	relayMemory *rpc.MemoryPool
 }

@@ -96,3 +96,9 @@ func (t *Table) FindOpener(client clientstate.Key, id object.FileID, stateID nfs
 	}
 	return h.opens[max(0, index)].uid, true
 }
+
+// IsOpenBesideOtherLock reports whether client has a file open, and holds a lock of another file.
+func (t *Table) IsOpenBesideOtherLock(client clientstate.Key, id object.FileID) (isBeside bool) {
+	t.visitHolder(client, id, func(_ *file, h *holder) { isBeside = len(h.opens) > 0 && t.CountLocks(client) > h.countedLocks })
+	return isBeside
+}

@@ -26,6 +26,8 @@ const (
 	DelayWriters
 	// DelayReaders also delays every other open and lock, for as long as the host may have the file mapped.
 	DelayReaders
+	// DelayAll is DelayReaders for a host that may lack sync, whose pages can be dirty without a mapping.
+	DelayAll
 )
 
 // skippedFlush says that a host may have dirty pages of a file until deadline.
@@ -34,30 +36,37 @@ type skippedFlush struct {
 	deadline time.Time
 }
 
-// DelayAccessAfterRecovery delays other clients until deadline on each file that client has open for writing, unless locks order its use.
+// ListFilesWithoutLocks returns the files that client has open for writing, unless locks order their use.
 // That holds if client has asked for a lock since its latest OPEN, or another client has the file open for writing too.
+func (t *Table) ListFilesWithoutLocks(client clientstate.Key) []object.FileID {
+	return slices.DeleteFunc(t.ListWriteOpens(client), func(id object.FileID) (isOrdered bool) {
+		t.visitHolder(client, id, func(f *file, h *holder) {
+			isOrdered = h.usesLocks || f.collectAccess(func(other *holder, _ *open) bool { return other != h })&ShareWrite != 0
+		})
+		return isOrdered
+	})
+}
+
+// DelayAccessAfterRecovery delays other clients until deadline on each of ListFilesWithoutLocks.
 // A file that client may have mapped gets mappedScope, and any other DelayNewWriters.
 func (t *Table) DelayAccessAfterRecovery(client clientstate.Key, mappedScope DelayScope, deadline time.Time) {
-	for _, id := range t.ListWriteOpens(client) {
+	for _, id := range t.ListFilesWithoutLocks(client) {
 		t.visitHolder(client, id, func(f *file, h *holder) {
-			isOther := func(other *holder, _ *open) bool { return other != h }
-			switch {
-			case h.usesLocks || f.collectAccess(isOther)&ShareWrite != 0:
-			case h.isMappable():
-				t.delayAccess(f, client, skippedFlush{mappedScope, deadline})
-			default:
-				t.delayAccess(f, client, skippedFlush{DelayNewWriters, deadline})
+			scope := DelayNewWriters
+			if h.isMappable() {
+				scope = mappedScope
 			}
+			t.delayAccess(f, client, skippedFlush{scope, deadline})
 		})
 	}
 }
 
 // DelayAccessAfterUnlock is DelayAccessAfterRecovery for a file whose use locks order. It precedes an Unlock that may belong to such an exit.
-func (t *Table) DelayAccessAfterUnlock(client clientstate.Key, id object.FileID, stateID nfs4.StateID, deadline time.Time) {
+func (t *Table) DelayAccessAfterUnlock(client clientstate.Key, id object.FileID, stateID nfs4.StateID, scope DelayScope, deadline time.Time) {
 	t.visitHolder(client, id, func(f *file, _ *holder) {
 		_, owner, _ := f.findLockOwner(client, stateID)
 		if owner != nil && slices.ContainsFunc(owner.locks, func(lock rangelock.Lock) bool { return lock.IsExclusive }) {
-			t.delayAccess(f, client, skippedFlush{DelayReaders, deadline})
+			t.delayAccess(f, client, skippedFlush{scope, deadline})
 		}
 	})
 }
@@ -80,7 +89,7 @@ func (f *file) hasSkippedFlush(client clientstate.Key, scope DelayScope) bool {
 		return h == nil || h.getAccess()&ShareWrite == 0 || time.Now().After(flush.deadline)
 	})
 	for writer, flush := range f.skippedFlushes {
-		if writer != client && flush.scope >= scope && (scope < DelayReaders || f.holderByClient[writer].isMappable()) {
+		if writer != client && flush.scope >= scope && (scope < DelayReaders || flush.scope == DelayAll || f.holderByClient[writer].isMappable()) {
 			return true
 		}
 	}
