@@ -62,6 +62,10 @@ The guess that the second buffer explained the excess was wrong: it was garbage.
   waits for a tail without one: 2 of 2 runs got none in 10 attempts and over 35 s. No test on a guest showed this, because an emulated host
   is slower than the server. WRITEs now take turns, and none may leave a new hole while a grant or a truncate waits.
   The same test, with three grants, then took about 1.5 s. Ignoring the new holes would have been simpler, but shows zeros to readers.
+- At a load of 200 on 32 cores, `linux/follower-of-large-copy-gets-zeros` once read 44.5 MiB of zeros from a relayed stream of 3 MB/s. A WRITE that had
+  queued for 3 s was told to retry, and its repetition can outlast the wait of a COMMIT for that hole. A WRITE now stays held while its queue moves, and a delayed
+  one is expected while its host keeps writing. With throttled data servers, 320 MiB took 1,532 WRITEs before and 323 afterwards. **The zeros
+  did not recur in 2 throttled runs of the old code**, so that cause is unconfirmed. Linux may also have sent a later range first, which is a limit of that client.
 
 ## Not done
 
