@@ -28,11 +28,19 @@ func (m *metadataCache) handlePushes(versions []coherence.FileVersion) error {
 	}
 	ctx, cancel := context.WithTimeout(m.client.lifetime, coherence.PushTimeout)
 	defer cancel()
-	var updates errgroup.Group
-	for _, version := range versions {
-		updates.Go(func() error { return (*handler)(ctx, version) })
+	// An announcement blocks its file's updates until the next callback, so it must follow those of this one.
+	for _, isAnnouncement := range []bool{false, true} {
+		var updates errgroup.Group
+		for _, version := range versions {
+			if version.AnnouncesTruncate == isAnnouncement {
+				updates.Go(func() error { return (*handler)(ctx, version) })
+			}
+		}
+		if err := updates.Wait(); err != nil {
+			return err
+		}
 	}
-	return updates.Wait()
+	return nil
 }
 
 // ApplyPush makes GetKnownSize and GetRemoteChange at least as new as pushed. Only an unknown version needs a request.
@@ -65,4 +73,11 @@ func (f *File) HasUnsavedWrites() bool {
 	f.state.mutex.Lock()
 	defer f.state.mutex.Unlock()
 	return f.state.writes.log.GetRecordCount() > 0 || f.state.layouts.getFetch(nfs4.IOModeReadWrite).isActive
+}
+
+// IsAwaitingWriteGrant reports whether a request for the file's write grant is in progress.
+func (f *File) IsAwaitingWriteGrant() bool {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	return f.state.layouts.getFetch(nfs4.IOModeReadWrite).isActive
 }

@@ -75,11 +75,13 @@ func (fs *fileSystem) checkWriteMode(ctx context.Context, open *openFile, in *fu
 //
 // Most callers repeat a call after EINTR. Once the kernel has the new size, the offset of the repetition tells its mode.
 func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, offset uint64, length int) error {
-	if !open.node.pages.getSizes().mayBeAppendOffset(offset) || open.isTruncating && offset == open.sequentialEnd.Load() {
+	sizes := open.node.pages.getSizes()
+	if !sizes.mayBeAppendOffset(offset) || open.isTruncating && offset == open.sequentialEnd.Load() {
 		return nil
 	}
 	replaced, err := open.file.ReadForWrite(ctx, offset, length)
-	if err != nil || !slices.ContainsFunc(replaced, func(value byte) bool { return value != 0 }) {
+	isAtTruncatedEnd := open.node.hasSkippedTruncate.Load() && offset == sizes.max && offset > open.file.GetKnownSize()
+	if err != nil || !isAtTruncatedEnd && !slices.ContainsFunc(replaced, func(value byte) bool { return value != 0 }) {
 		return err
 	}
 	if open.refusalTime.CompareAndSwap(0, time.Now().UnixNano()) {

@@ -144,8 +144,10 @@ func (fs *fileSystem) runPushStep(ctx context.Context, n *node, step pushStep) {
 // the kernel drop all pages, even one that a direct read has pinned. publishChange evicts the others, and a short fill then lowers the size.
 func (fs *fileSystem) publishTruncate(ctx context.Context, n *node) error {
 	if n.mayOnlyBeMapped() {
+		n.hasSkippedTruncate.Store(n.mayHaveExcessSize())
 		return nil
 	}
+	defer n.hasSkippedTruncate.Store(false)
 	return fs.lowerKernelSize(ctx, n)
 }
 

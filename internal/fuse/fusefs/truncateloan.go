@@ -15,7 +15,7 @@ const truncateLoanTimeout = coherence.PushTimeout / 2
 
 // beginTruncate keeps writes out of the kernel until returnTruncateLoan, or for at most coherence.PushTimeout.
 func (fs *fileSystem) beginTruncate(ctx context.Context, n *node) {
-	if n.readerCount.Load() == 0 || n.writerCount.Load() == 0 || n.mayOnlyBeMapped() {
+	if !n.hasCachedWriter(nil) || n.mayOnlyBeMapped() {
 		return
 	}
 	loan := n.inodeLock.requestLoan(childHolder)
@@ -29,8 +29,13 @@ func (fs *fileSystem) beginTruncate(ctx context.Context, n *node) {
 		if activity.holder == resizingHolder {
 			return // Two hosts truncate at once, and each would wait for the other.
 		}
+		if opens := n.listOpens(); len(opens) == 0 || opens[0].file.IsAwaitingWriteGrant() {
+			return // The grant's holder can be waiting for a push behind this announcement.
+		}
 		select {
 		case <-changed:
+			continue
+		case <-time.After(writeCheckInterval):
 			continue
 		case result := <-childEnd:
 			if result.Err == nil && !isClosed(loan.returned) {

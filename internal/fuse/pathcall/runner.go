@@ -37,8 +37,9 @@ type child struct {
 	input     io.Writer
 	output    io.Reader
 	idleTimer *time.Timer
-	// callEnd is closed when the latest call has returned.
-	callEnd atomic.Pointer[chan struct{}]
+	// callEnd is closed when latestCall, a Call, has returned.
+	latestCall atomic.Uint32
+	callEnd    atomic.Pointer[chan struct{}]
 }
 
 // RunCall returns the syscall.Errno of a failed call.
@@ -75,6 +76,12 @@ func (r *Runner) CheckPageMissing(ctx context.Context, path string, offset uint6
 func (r *Runner) IsChild(threadID uint32) bool {
 	_, found := r.childByID.Load(threadID)
 	return found
+}
+
+// IsRefreshingSize reports whether a FUSE request comes from RefreshSize or ForceSize.
+func (r *Runner) IsRefreshingSize(threadID uint32) bool {
+	sender, found := r.childByID.Load(threadID)
+	return found && slices.Contains([]Call{RefreshSize, ForceSize}, Call(sender.(*child).latestCall.Load()))
 }
 
 // WatchCall returns a channel that is closed at the end of the call that has sent a FUSE request. It is nil unless IsChild.
@@ -159,6 +166,7 @@ func (c *child) sendRequest(ctx context.Context, call Call, path string, argumen
 	defer context.AfterFunc(ctx, c.killProcess)()
 	callEnd := make(chan struct{})
 	defer close(callEnd)
+	c.latestCall.Store(uint32(call))
 	c.callEnd.Store(&callEnd)
 	request, err := binary.Append(nil, binary.NativeEndian, requestHeader{call, uint32(len(path)), argument})
 	if err != nil {

@@ -223,11 +223,23 @@ func (p *process) isPaused() bool {
 		return false
 	}
 	for _, task := range tasks {
-		if state, _, err := readTaskStatus(taskDirectory + task.Name() + "/stat"); err != nil || state != "T" {
+		if state, _, err := readTaskStatus(taskDirectory + task.Name() + "/stat"); err != nil || state != "T" && (state != "D" || !isInFUSENotification(taskDirectory+task.Name())) {
 			return false
 		}
 	}
 	return true
+}
+
+// isInFUSENotification reports whether a thread is blocked in a write to /dev/fuse. It can be waiting
+// for a page that its stopped process must fill, and stops before it returns to user space.
+func isInFUSENotification(taskPath string) bool {
+	call, _ := os.ReadFile(taskPath + "/syscall") // After an error, Sscan fails.
+	var number, descriptor int
+	if _, err := fmt.Sscan(string(call), &number, &descriptor); err != nil || number != unix.SYS_WRITEV {
+		return false
+	}
+	target, err := os.Readlink(fmt.Sprintf("%s/fd/%d", taskPath, descriptor))
+	return err == nil && target == "/dev/fuse"
 }
 
 // findOwnExecutable returns a path that executes this process's binary, even if
