@@ -120,8 +120,8 @@ func (fs *fileSystem) runPushStep(ctx context.Context, n *node, step pushStep) {
 		select {
 		case <-changed:
 		case <-checks:
-			// Any request can be waiting for these writes with a lock of the kernel, and they for the other host's grant.
-			if opens := n.listOpens(); len(opens) > 0 && opens[0].file.HasUnsavedWrites() {
+			// Any request can be waiting for this truncate or these writes with a lock of the kernel, and they for the other host.
+			if opens := n.listOpens(); activity.holder == resizingHolder || len(opens) > 0 && opens[0].file.HasUnsavedWrites() {
 				return
 			}
 		case <-ended:
