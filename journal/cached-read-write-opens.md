@@ -21,6 +21,10 @@ always in the append's first page. A reader there sleeps for the locked last pag
 The MDS now announces a truncate, and a child holds the lock across it. The first version still failed 7 of 7 runs of `client/mapping-beside-cached-write-gets-sigbus`, because the push overtook
 the reply to the writer's last commit, whose bytes still counted in the size. With a wait for that reply, it passed 858 rounds in 3 runs. The announcement waits for at most 1 s, so overload can still cause the errors.
 
+**Zeros beside truncates on other hosts (open).** `client/read-beside-cached-write-gives-zeros` had 38 to 157 reads with zeros in each run, with or without its MDS pauses, against 0 to 8 for the previous release.
+The kernel splits an unaligned cached write, and a truncate between the parts leaves a hole. A traced extension now keeps the write grant between them, as an append does.
+That left 0 to 12 such reads in four runs. Their cause is not known.
+
 **A wait of 250 ms** followed a partial write to an evicted page, and ended with a guess. A child now asks `mincore` after 0.5 ms.
 
 ## Untraced appends
