@@ -126,6 +126,14 @@ func (c *compound) examineUnlock(file object.FileID, stateID nfs4.StateID, byteR
 		if c.sessions.GetDataPath(c.client) != clientstate.PathDirect {
 			scope = openstate.DelayAll
 		}
-		c.opens.DelayAccessAfterUnlock(c.client, file, stateID, scope, time.Now().Add(flushbarrier.WriteBackTimeout))
+		if !c.opens.DelayAccessAfterUnlock(c.client, file, stateID, scope, time.Now().Add(flushbarrier.WriteBackTimeout)) {
+			return
+		}
+		// The lock may have guarded other files, whose next writer has them open already.
+		for _, guarded := range c.opens.ListWriteOpens(c.client) {
+			if guarded != file && c.opens.IsSharedWithoutLocks(c.client, guarded) {
+				c.layouts.RecordReconnect(c.client, guarded)
+			}
+		}
 	}
 }

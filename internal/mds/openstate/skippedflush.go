@@ -41,7 +41,7 @@ type skippedFlush struct {
 func (t *Table) ListFilesWithoutLocks(client clientstate.Key) []object.FileID {
 	return slices.DeleteFunc(t.ListWriteOpens(client), func(id object.FileID) (isOrdered bool) {
 		t.visitHolder(client, id, func(f *file, h *holder) {
-			isOrdered = h.usesLocks || f.collectAccess(func(other *holder, _ *open) bool { return other != h })&ShareWrite != 0
+			isOrdered = h.usesLocks || f.hasOtherWriter(h)
 		})
 		return isOrdered
 	})
@@ -61,14 +61,17 @@ func (t *Table) DelayAccessAfterRecovery(client clientstate.Key, mappedScope Del
 	}
 }
 
-// DelayAccessAfterUnlock is DelayAccessAfterRecovery for a file whose use locks order. It precedes an Unlock that may belong to such an exit.
-func (t *Table) DelayAccessAfterUnlock(client clientstate.Key, id object.FileID, stateID nfs4.StateID, scope DelayScope, deadline time.Time) {
+// DelayAccessAfterUnlock is DelayAccessAfterRecovery for a file whose use locks order. It precedes an Unlock that may belong to such an exit,
+// and reports whether that releases an exclusive lock.
+func (t *Table) DelayAccessAfterUnlock(client clientstate.Key, id object.FileID, stateID nfs4.StateID, scope DelayScope, deadline time.Time) (isExclusive bool) {
 	t.visitHolder(client, id, func(f *file, _ *holder) {
 		_, owner, _ := f.findLockOwner(client, stateID)
-		if owner != nil && slices.ContainsFunc(owner.locks, func(lock rangelock.Lock) bool { return lock.IsExclusive }) {
+		isExclusive = owner != nil && slices.ContainsFunc(owner.locks, func(lock rangelock.Lock) bool { return lock.IsExclusive })
+		if isExclusive {
 			t.delayAccess(f, client, skippedFlush{scope, deadline})
 		}
 	})
+	return isExclusive
 }
 
 func (t *Table) delayAccess(f *file, client clientstate.Key, flush skippedFlush) {
@@ -129,4 +132,14 @@ func (t *Table) HasHandedOverLocks(client clientstate.Key, id object.FileID, end
 		hasHandedOver = hasUnlocked && slices.ContainsFunc(f.recorded, func(other *holder) bool { return other.countedLocks > 0 })
 	})
 	return hasHandedOver
+}
+
+// IsSharedWithoutLocks reports whether another client has a file open for writing that client has not locked since its latest OPEN.
+func (t *Table) IsSharedWithoutLocks(client clientstate.Key, id object.FileID) (isShared bool) {
+	t.visitHolder(client, id, func(f *file, h *holder) { isShared = !h.usesLocks && f.hasOtherWriter(h) })
+	return isShared
+}
+
+func (f *file) hasOtherWriter(h *holder) bool {
+	return f.collectAccess(func(other *holder, _ *open) bool { return other != h })&ShareWrite != 0
 }
