@@ -24,7 +24,7 @@ The tester wrote none of [that code](pushed-file-versions.md). Runs used Linux 7
 | Control | 1 of 2 | 2 of 4 | Zeros |
 | e4451381 | 0 of 8 | 3 of 5 | Zeros, SIGBUS |
 | d9d130be | 5 of 5 | 3 of 3 | Zeros, SIGBUS, short reads |
-| 993b1044 | 4 of 4 | 3 of 3 | The same |
+| 993b1044 | 7 of 7 | 6 of 6 | The same |
 | 993b1044, if `beginTruncate` also waits while a write grant is awaited | 0 of 3 | Not run | |
 
 ## Runs without a violation
@@ -35,7 +35,7 @@ The tester wrote none of [that code](pushed-file-versions.md). Runs used Linux 7
 | The checker through three mounts, with restarts and mount pauses | Seeds 9101 and 9102, at those commits |
 | `test/fuse`, with six model seeds from 9100 and from 9200 | 89 and 92 tests |
 | The scripts of the fixed rows | 18 at each of those commits; six on 6.1 and on 6.12 at 29e4934b |
-| Three mounts change a file in turn (lock, reopen or `fsync`), against a model | 25 runs up to 993b1044: six in 6.1 and 6.12 guests, six untraced, one with a mount of the control |
+| Three mounts change a file in turn (lock, reopen or `fsync`), against a model | 28 runs up to 993b1044: six in 6.1 and 6.12 guests, six untraced, one with a mount of the control |
 | Appenders and followers, mostly with SQLite and `exec` | No wrong byte; the stalls above also gave five false `ETXTBSY` at 29e4934b |
 | A Linux NFS guest beside two mounts, through an MDS restart | Twice direct, twice relayed |
 | 99 mounts follow one file with `sendfile` | No missed append. A synced append took 23 and 35 ms, against 2.5 and 5.1 without readers. |
