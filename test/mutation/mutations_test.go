@@ -85,6 +85,13 @@ var clusterMutations = []mutation{
 	{
 		name:        "repair a cleanly reclaimed file",
 		patches:     []patch{repairCleanFile},
+		testPackage: promisesPackage, testName: "TestP3CleanReclaimIsLeftAlone",
+		expectedMessage: "was not left alone",
+	},
+	{
+		// A Go client also reclaims its layout, so repairCleanFile changes its verdict only if that reclaim fails.
+		name:        "repair a file with a reclaimed layout",
+		patches:     []patch{{recoveryDirectory + "intent.go", "case state == holderReclaimingLayout:\n\t\tq.holder.state = holderActive", "case state == holderReclaimingLayout:\n\t\tq.revokeIntent(EvidenceMissingReclaim)"}},
 		testPackage: promisesPackage, testName: "TestF1ReclaimStormDropsAndMisfilesNothing",
 		expectedMessage: "was not left alone",
 	},
