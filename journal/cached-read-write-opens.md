@@ -23,7 +23,11 @@ the reply to the writer's last commit, whose bytes still counted in the size. Wi
 
 **Zeros beside truncates on other hosts (open).** `client/read-beside-cached-write-gives-zeros` had 38 to 157 reads with zeros in each run, with or without its MDS pauses, against 0 to 8 for the previous release.
 The kernel splits an unaligned cached write, and a truncate between the parts leaves a hole. A traced extension now keeps the write grant between them, as an append does.
-That left 0 to 12 such reads in four runs. Their cause is not known.
+That left 0 to 12 such reads in four runs.
+
+**An announcement that ended while a write awaited its grant** (d9d130be) was meant to prevent a stall of 2 s. But the truncate then overtook a write that held the inode's lock.
+Without a fault, 3 of 3 runs of 25 s had short reads and SIGBUS, two with zeros. With the wait restored, 0 of 4 failed, and the script above had no zeros in 4 runs without its pauses.
+The stall did not return. `client/truncate-overtakes-cached-write` failed 3 of 3 runs before and 0 of 4 after. With MDS pauses of 2.6 s, 1 of 3 runs still had a short read and SIGBUS.
 
 **A wait of 250 ms** followed a partial write to an evicted page, and ended with a guess. A child now asks `mincore` after 0.5 ms.
 

@@ -74,10 +74,3 @@ func (f *File) HasUnsavedWrites() bool {
 	defer f.state.mutex.Unlock()
 	return f.state.writes.log.GetRecordCount() > 0 || f.state.layouts.getFetch(nfs4.IOModeReadWrite).isActive
 }
-
-// IsAwaitingWriteGrant reports whether a request for the file's write grant is in progress.
-func (f *File) IsAwaitingWriteGrant() bool {
-	f.state.mutex.Lock()
-	defer f.state.mutex.Unlock()
-	return f.state.layouts.getFetch(nfs4.IOModeReadWrite).isActive
-}

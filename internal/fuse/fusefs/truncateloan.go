@@ -14,6 +14,7 @@ import (
 const truncateLoanTimeout = coherence.PushTimeout / 2
 
 // beginTruncate keeps writes out of the kernel until returnTruncateLoan, or for at most coherence.PushTimeout.
+// It also waits for a write that lacks its write grant: that write holds the inode's lock, so the truncate must not overtake it.
 func (fs *fileSystem) beginTruncate(ctx context.Context, n *node) {
 	if !n.hasCachedWriter(nil) || n.mayOnlyBeMapped() {
 		return
@@ -29,13 +30,8 @@ func (fs *fileSystem) beginTruncate(ctx context.Context, n *node) {
 		if activity.holder == resizingHolder {
 			return // Two hosts truncate at once, and each would wait for the other.
 		}
-		if opens := n.listOpens(); len(opens) == 0 || opens[0].file.IsAwaitingWriteGrant() {
-			return // The grant's holder can be waiting for a push behind this announcement.
-		}
 		select {
 		case <-changed:
-			continue
-		case <-time.After(writeCheckInterval):
 			continue
 		case result := <-childEnd:
 			if result.Err == nil && !isClosed(loan.returned) {
