@@ -46,3 +46,17 @@ Most of the repeated runs below precede the fixes of those regressions.
 | 88 | An unsaved overwrite vanishes | Limit | An unsaved write may vanish | Strict: TestLossOfMirrorUndoesOnlyUnsavedOverwrite | [unsaved-overwrite-is-undone](unsaved-overwrite-is-undone.md) |
 | 89 | FUSE: an append is read at a wrong offset | Fixed; the wait is a limit | Each raise beside a cached writer borrows the inode's lock; before 6.18 the copy is corrected in place. | both follower scripts 3/3 on 6.1 and 6.12; seek-beside-cached-appender-stalls 3/3 | [cached-read-write-opens](cached-read-write-opens.md) |
 | 90 | FUSE: `SEEK_END` waits | Limit (only in a race) | Push | untraced-seek-after-fallocate-stalls 3/3; fuse_file_llseek | [pushed-file-versions](pushed-file-versions.md) |
+
+## The nightly run after these changes
+
+`bench nightly --clients 1200 --open-files 25000 --data-servers 90 --mds-members 3 --grace-period 15s --seed 9101`, on an idle 32-core machine, with
+tmpfs in place of separate disks. No run used a disk. Each write has 4 KiB and its own commit. Median (range) of three alternating runs:
+
+| Fault and offered load | Version | Saved/s | p50, ms | p99, ms | Longest stall, s |
+|---|---|---|---|---|---|
+| MDS restart, 60,000/s for 15 s | ca1c134a | 59,764 | 67 (64–104) | 557 (504–1,589) | 1.39 (1.39–3.44) |
+| | 9fcca30f | 59,913 | 39 (37–45) | 459 (438–606) | 1.08 (0.96–1.32) |
+| DS loss, 30,000/s for 10 s | ca1c134a | 29,917 | 39 (38–39) | 130 (130–135) | 0.52 (0.41–0.58) |
+| | 9fcca30f | 29,969 | 23 (23–23) | 67 (67–72) | 0.30 (0.25–0.31) |
+
+No run had an error, a wrong byte, an order violation or a needless repair. The gain probably comes from the [parallel witness sync](witness-quorums.md).
