@@ -74,7 +74,7 @@ func (c *Client) Admit(ctx context.Context, request AdmitRequest) error {
 
 // Probe returns the health of the DS.
 func (c *Client) Probe(ctx context.Context, request ProbeRequest) (ProbeReply, error) {
-	return callProcedure[ProbeReply](ctx, c, procedureProbe, &request, nil)
+	return callExtendedProcedure[ProbeReply](ctx, c, procedureProbe, &request)
 }
 
 // Fence durably applies a batch of fences.

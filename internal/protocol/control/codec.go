@@ -99,17 +99,21 @@ func (v *AdmitRequest) CodeXDR(c *xdr.Codec) {
 
 // CodeXDR implements xdr.Value.
 func (v *ProbeRequest) CodeXDR(c *xdr.Codec) {
+	v.codePreviousFields(c)
+	if c.HasMoreFields() {
+		xdr.Uint64(c, &v.TombstoneWatermark)
+	} else {
+		v.TombstoneWatermark = v.Watermark
+	}
+}
+
+func (v *ProbeRequest) codePreviousFields(c *xdr.Codec) {
 	v.Header.CodeXDR(c)
 	v.History.CodeXDR(c)
 	xdr.Uint64(c, &v.Watermark)
 	if c.HasMoreFields() {
 		xdr.Uint64(c, &v.Lease.Epoch)
 		xdr.Int64(c, &v.Lease.End)
-	}
-	if c.HasMoreFields() {
-		xdr.Uint64(c, &v.TombstoneWatermark)
-	} else {
-		v.TombstoneWatermark = v.Watermark
 	}
 }
 
