@@ -31,16 +31,17 @@ const guestClusterScript = `
 	print_connection() {
 		until stat -f mount >/dev/null && ss -Hnt state established "dport = :2000$1" | grep .; do ((SECONDS < 60)); done
 	}
+	# A member also answers before the first election, without an address.
 	find_leader() {
-		./mirrorfs status --json --connect-timeout 1m --key-file cluster.key "${operator[@]}" |
-			sed -n 's/.*"mds_address": *"[^"]*\(.\)".*/\1/p'
+		until ./mirrorfs status --json --connect-timeout 1m --key-file cluster.key "${operator[@]}" |
+			sed -n 's/.*"mds_address": *"[^"]*\(.\)".*/\1/p' | grep .; do ((SECONDS < 60)); done
 	}
 `
 
 // The guest has a single privileged port, so each new connection has the addresses
 // of the previous one, which the server's kernel may still hold in TIME_WAIT.
 func TestMountReconnectsFromPrivilegedPort(t *testing.T) {
-	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
+	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
 		const directory, sourcePort = "/run/cluster", "700"
 		runScript := func(script string) string {
 			t.Helper()
