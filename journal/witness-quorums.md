@@ -74,6 +74,16 @@ on a noisier host. Calls now overlap only below 16 KiB, and a witness reuses its
 Of three hosts, one misses a change, a second is rolled back, and the third is down. The first two are then in the state of a crash before the change, in which a majority
 must serve. So no rule keeps both that promise and the change (`mds/old-host-outvotes-current-member`); the previous design lost it too.
 
+[An independent check](fault-check-of-witnesses-and-undo.md) found three more outages with two failure domains. A site is one domain and one member.
+
+| Find | Cause | State |
+|---|---|---|
+| One site loses power before the other. Its member, one peer and five of six witnesses return, and serve nothing. | The set names that member as absent, so its vote needs every witness. The case passed before that rule, which keeps reads going after a further witness fails. It fails in ca1c134a too. | Open, against the availability row: `mds/returned-member-needs-every-witness` |
+| A site is lost, and a remaining member restarts. Reads stop in 9 of 9 runs, and in 0 of 12 of ca1c134a. | A start of two members needs both domains. The release shrank its member witnesses to the running one. | Open, a regression: `mds/lost-site-and-member-restart-stop-reads` |
+| One of two servers is down in each domain at a start. | The first to fail stayed a full witness. | Fixed: it becomes a standby. |
+
+Both scripts also check that starting the third member ends the outage, in the second case with an empty directory. No change of the quorums has been tried for them.
+
 ## Cost
 
 - Changes wait if most witnesses fail at once, even while other servers run in two domains. Before, any two domains sufficed, and the start paid for that.
