@@ -85,7 +85,7 @@ Maintenance does not replace draining or dead. For a host, active does so only i
 
 // setServerStates keeps a maintenance, and its end, from canceling the drain or the loss of a disk.
 func setServerStates(ctx context.Context, operator *admin.Client, name string, state admin.ServerState) error {
-	status, err := operator.GetStatus(ctx)
+	status, err := operator.GetDiagnosticStatus(ctx)
 	if err != nil {
 		return err
 	}

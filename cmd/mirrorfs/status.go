@@ -25,7 +25,7 @@ func newStatusCommand(global *globalFlags) *cobra.Command {
   mirrorfs status --admin-address 192.0.2.1:7401 --key-file cluster.key --json`,
 		Args: cobra.NoArgs,
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, _ []string) error {
-			return printOrWatch(global, command, isWatching, operator.GetStatus, printStatus)
+			return printOrWatch(global, command, isWatching, operator.GetDiagnosticStatus, printStatus)
 		}),
 	}
 	command.Flags().BoolVarP(&isWatching, "watch", "w", false, "print the status every second until interrupted")

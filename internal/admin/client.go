@@ -71,8 +71,20 @@ func (c *Client) Announce(ctx context.Context, identity control.Identity) error 
 	return c.call(ctx, announcePath, identity, &emptyReply{})
 }
 
-// GetStatus implements Backend.
-func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+// GetStatus implements Backend. Like every other call it needs a leader, so the counts of its result are known.
+func (c *Client) GetStatus(ctx context.Context) (status Status, err error) {
+	err = c.callWithRetries(ctx, func(address string) error {
+		status = Status{}
+		if err := c.callMember(ctx, address, getStatusPath, []byte("{}"), &status); err != nil || status.WaitReason == "" {
+			return err
+		}
+		return &remoteError{message: "no client is served: " + status.Health.FormatProblems(), cause: ErrUnavailable}
+	})
+	return status, err
+}
+
+// GetDiagnosticStatus is GetStatus, but also accepts the answer of a member whose election is blocked. See Status.WaitReason.
+func (c *Client) GetDiagnosticStatus(ctx context.Context) (Status, error) {
 	var status Status
 	err := c.call(ctx, getStatusPath, request{}, &status)
 	return status, err

@@ -113,3 +113,12 @@ func TestInterruptedWaitNamesLastReason(t *testing.T) {
 	require.ErrorIs(t, err, reason)
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+func TestOnlyDiagnosticStatusAcceptsAnswerWithoutLeader(t *testing.T) {
+	client, _ := startMembers(t, fakeBackend{getStatus: func() (Status, error) { return Status{WaitReason: "too few witnesses"}, nil }})
+	_, err := client.GetStatus(t.Context())
+	require.ErrorIs(t, err, ErrUnavailable)
+	status, err := client.GetDiagnosticStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "too few witnesses", status.WaitReason)
+}

@@ -16,9 +16,18 @@ const pollInterval = 20 * time.Millisecond
 // WaitForStatus polls the status, through MDS restarts too, until check returns
 // nil. If ctx ends first, the error includes the last error from check.
 func (c *Client) WaitForStatus(ctx context.Context, check func(Status) error) (Status, error) {
+	return pollStatus(ctx, c.GetStatus, check)
+}
+
+// WaitForDiagnosticStatus is WaitForStatus with the results of GetDiagnosticStatus.
+func (c *Client) WaitForDiagnosticStatus(ctx context.Context, check func(Status) error) (Status, error) {
+	return pollStatus(ctx, c.GetDiagnosticStatus, check)
+}
+
+func pollStatus(ctx context.Context, getStatus func(context.Context) (Status, error), check func(Status) error) (Status, error) {
 	var lastError error
 	for {
-		status, err := c.GetStatus(ctx)
+		status, err := getStatus(ctx)
 		if err == nil {
 			if err = check(status); err == nil {
 				return status, nil

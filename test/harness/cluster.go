@@ -93,6 +93,14 @@ func (c *Cluster) GetStatus() admin.Status {
 	return status
 }
 
+// GetDiagnosticStatus is GetStatus, but also accepts the answer of a member whose election is blocked.
+func (c *Cluster) GetDiagnosticStatus() admin.Status {
+	c.t.Helper()
+	status, err := c.Admin().WaitForDiagnosticStatus(NewContext(c.t), func(admin.Status) error { return nil })
+	require.NoError(c.t, err)
+	return status
+}
+
 // ExplainFile returns the MDS's account of the file at path.
 func (c *Cluster) ExplainFile(path string) admin.Explanation {
 	c.t.Helper()

@@ -41,7 +41,7 @@ func TestRestartedMDSWaitsForMostDataServersOrTheOperator(t *testing.T) {
 	c := startCluster(t, clustertest.Options{DataServerCount: 5})
 	c.applyToNodes(c.KillNode, "mds0", "ds2", "ds3", "ds4")
 	c.applyToNodes(c.StartNode, "mds0")
-	require.True(t, c.GetStatus().IsUnconfirmed)
+	require.True(t, c.GetDiagnosticStatus().IsUnconfirmed)
 	c.setServerState("ds4", admin.ServerDead)
 	c.setServerState("ds3", admin.ServerDead)
 	c.saveFiles(contentByPath{"/file": generateData(1, 100)})

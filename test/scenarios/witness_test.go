@@ -129,9 +129,9 @@ func TestStatusNamesMissingServersWhileStartWaitsForWitnesses(t *testing.T) {
 			missingNames := []string{"ds2", "ds3", "ds4"}
 			c.cutPowerAndRestartOthers(rand.New(rand.NewPCG(1, 0)), missingNames)
 			harness.WaitUntil(t, "all members wait", func() bool {
-				return !slices.ContainsFunc(c.GetStatus().Members, func(member admin.Member) bool { return member.State != admin.MemberWaiting })
+				return !slices.ContainsFunc(c.GetDiagnosticStatus().Members, func(member admin.Member) bool { return member.State != admin.MemberWaiting })
 			})
-			status := c.GetStatus()
+			status := c.GetDiagnosticStatus()
 			require.Equal(t, "Unavailable", status.Health.State)
 			require.Equal(t, "ds0, ds1, ds2 (offline), ds3 (offline), ds4 (offline)", status.FormatWitnesses())
 			require.Len(t, status.DataServers, 5)
@@ -255,7 +255,7 @@ func TestLastServerOfTwoDomainsServesReadsBesideTwoMembers(t *testing.T) {
 	require.NoError(t, err)
 
 	c.applyToNodes(c.KillNode, "ds2")
-	_, err = c.Admin().WaitForStatus(c.newContext(), func(status admin.Status) error {
+	_, err = c.Admin().WaitForDiagnosticStatus(c.newContext(), func(status admin.Status) error {
 		if status.WaitReason == "" {
 			return fmt.Errorf("the status names no wait for witnesses: %v", status.Health)
 		}

@@ -30,7 +30,7 @@ const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 
 // Cluster is the part of the operator API that the dashboard uses.
 type Cluster interface {
-	GetStatus(ctx context.Context) (admin.Status, error)
+	GetDiagnosticStatus(ctx context.Context) (admin.Status, error)
 	GetActivity(ctx context.Context) (admin.Activity, error)
 	GetUsage(ctx context.Context) (admin.Usage, error)
 	GetHistory(ctx context.Context) (json.RawMessage, error)

@@ -22,7 +22,7 @@ const secretPath = "/patient-17/\xff.bam"
 // fakeCluster has one file, and fails with err if that is set.
 type fakeCluster struct{ err error }
 
-func (c *fakeCluster) GetStatus(context.Context) (admin.Status, error) {
+func (c *fakeCluster) GetDiagnosticStatus(context.Context) (admin.Status, error) {
 	return admin.Status{Term: 4}, c.err
 }
 

@@ -102,7 +102,7 @@ func (s *sampler) pollCluster(ctx context.Context, previous *reading) *reading {
 	current := &reading{time: time.Now(), activity: activity}
 	var status admin.Status
 	if err == nil {
-		status, err = s.cluster.GetStatus(callContext)
+		status, err = s.cluster.GetDiagnosticStatus(callContext)
 	}
 	if err == nil && s.catchUp(ctx, current.time) {
 		return nil // The member's history is newer than status.

@@ -110,7 +110,6 @@ func (n *node) beginRecording(current *campaign) {
 	current.stage, current.election, current.endCalls = campaignRecording, quorum.NewElection(current.term, len(n.config.Peers), sets), endCalls
 	witnesses := current.election.ListWitnesses()
 	current.untriedCount = len(witnesses)
-	n.requiredWitnesses.setValue(witnesses)
 	for _, target := range witnesses {
 		go n.recordTerm(ctx, current, target, witness.Record{LineageID: n.state.LineageID, ElectionTerm: current.term})
 	}

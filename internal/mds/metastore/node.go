@@ -56,8 +56,7 @@ type node struct {
 	status         observable[Status]
 	committedIndex atomic.Uint64
 	// leaderID repeats status.LeaderID, but is set only when it changes.
-	leaderID          observable[uint64]
-	requiredWitnesses observable[[]quorum.Witness]
+	leaderID observable[uint64]
 	// addressByWitness maps an ID to the argument of SetWitnessAddress.
 	addressByWitness sync.Map
 

@@ -23,16 +23,7 @@ func (s *Store) GetPeerStatuses(ctx context.Context) (map[uint64]PeerStatus, err
 		// The node goroutine may be waiting for the disk.
 		return map[uint64]PeerStatus{}, nil
 	}
-	ctx, cancel := s.bindContext(ctx)
-	defer cancel()
-	result := make(chan map[uint64]PeerStatus, 1)
-	s.node.postEvent(func() { result <- s.node.getPeerStatuses() })
-	select {
-	case statuses := <-result:
-		return statuses, nil
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
+	return queryNode(ctx, s, func() (map[uint64]PeerStatus, error) { return s.node.getPeerStatuses(), nil })
 }
 
 func (n *node) getPeerStatuses() map[uint64]PeerStatus {

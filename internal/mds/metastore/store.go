@@ -166,6 +166,25 @@ func (s *Store) bindContext(ctx context.Context) (context.Context, context.Cance
 	}
 }
 
+// queryNode returns the results of query, which runs on the node goroutine.
+func queryNode[Value any](ctx context.Context, s *Store, query func() (Value, error)) (Value, error) {
+	ctx, cancel := s.bindContext(ctx)
+	defer cancel()
+	var value Value
+	result := make(chan error, 1)
+	s.node.postEvent(func() {
+		var err error
+		value, err = query()
+		result <- err
+	})
+	select {
+	case err := <-result:
+		return value, err
+	case <-ctx.Done():
+		return *new(Value), context.Cause(ctx)
+	}
+}
+
 // WatchLeaderID returns the member that this one believes to be the leader, or 0, and a channel
 // that is closed when that changes.
 func (s *Store) WatchLeaderID() (uint64, <-chan struct{}) { return s.node.leaderID.watchValue() }

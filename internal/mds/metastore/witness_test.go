@@ -378,3 +378,13 @@ func TestStartWaitsForWitnessesUnlessTheyAreLost(t *testing.T) {
 		})
 	}
 }
+
+func TestMemberListsItsWitnessesWithoutACampaign(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.startWithWitnesses()
+	c.crashMembers(testMemberIDs...)
+	c.startMembers(1)
+	witnesses, err := c.members[1].store.ListRequiredWitnesses(t.Context())
+	require.NoError(t, err)
+	require.Len(t, witnesses, 3)
+}

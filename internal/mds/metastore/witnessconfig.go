@@ -36,10 +36,10 @@ func (n *node) callWitness(ctx context.Context, target quorum.Witness, update wi
 	return n.config.CallWitness(ctx, target, update)
 }
 
-// loadWitnessConfigs returns the applied configuration and every later one in the log.
+// loadWitnessConfigs returns the applied configuration and every later one in the durable log. It must run on the node goroutine.
 func (n *node) loadWitnessConfigs() ([]quorum.Config, error) {
 	applied := n.applier.applied.getValue()
-	entries, err := n.index.readEntries(applied.id.Index+1, n.lastID.Index+1, math.MaxUint64)
+	entries, err := n.index.readEntries(applied.id.Index+1, n.index.getLastID().Index+1, math.MaxUint64)
 	if err != nil {
 		return nil, fmt.Errorf("read the log after index %d: %w", applied.id.Index, err)
 	}
@@ -79,8 +79,16 @@ func (d *database) decodeJSON(key string, result any) error {
 	return json.Unmarshal(value, result)
 }
 
-// ListRequiredWitnesses returns the witnesses that this member's latest campaign has called.
-func (s *Store) ListRequiredWitnesses() []quorum.Witness { return s.node.requiredWitnesses.getValue() }
+// ListRequiredWitnesses returns the witnesses that a campaign of this member calls. It reads
+// them from the log, because the blocked candidate may so far only have voted for another member.
+func (s *Store) ListRequiredWitnesses(ctx context.Context) ([]quorum.Witness, error) {
+	configs, err := queryNode(ctx, s, s.node.loadWitnessConfigs)
+	var sets []quorum.Set
+	for _, config := range configs {
+		sets = append(sets, config.ListSets()...)
+	}
+	return quorum.ListWitnesses(sets...), err
+}
 
 // SetWitnessAddress overrides the stored address of a witness, which no leader can change without a quorum of them.
 func (s *Store) SetWitnessAddress(id uint64, address string) {

@@ -25,16 +25,16 @@ func (b LeaderlessBackend) GetWaitReason() string {
 }
 
 // Announce implements admin.LeaderlessBackend.
-func (b LeaderlessBackend) Announce(_ context.Context, identity control.Identity) error {
-	return b.Servers.Announce(identity)
+func (b LeaderlessBackend) Announce(ctx context.Context, identity control.Identity) error {
+	return b.Servers.Announce(ctx, identity)
 }
 
 // SetServerState implements admin.LeaderlessBackend.
-func (b LeaderlessBackend) SetServerState(_ context.Context, serverName string, state admin.ServerState) error {
+func (b LeaderlessBackend) SetServerState(ctx context.Context, serverName string, state admin.ServerState) error {
 	if state != admin.ServerDead {
 		return fmt.Errorf("%w: %s", admin.ErrUnavailable, b.GetWaitReason())
 	}
-	err := b.Servers.DeclareDead(serverName)
+	err := b.Servers.DeclareDead(ctx, serverName)
 	if errors.Is(err, serverregistry.ErrUnknownServer) {
 		return fmt.Errorf("%w: %w", admin.ErrNotFound, err)
 	}
@@ -60,12 +60,13 @@ func (b LeaderlessBackend) GetStatus(ctx context.Context) (admin.Status, error) 
 			status.DataServers = append(status.DataServers, describeServer(view))
 		}
 	}
-	for _, required := range store.ListRequiredWitnesses() {
+	witnesses, witnessErr := store.ListRequiredWitnesses(ctx)
+	for _, required := range witnesses {
 		status.Witnesses = append(status.Witnesses, describeWitness(required, true, isOnline[required.ID]))
 	}
 	status.Health = status.AssessHealth()
 	if store.GetStatus().LeaderID != 0 {
 		return status, fmt.Errorf("%w: a leader has been elected meanwhile", admin.ErrUnavailable)
 	}
-	return status, err
+	return status, errors.Join(err, witnessErr)
 }

@@ -28,8 +28,12 @@ type Leaderless struct {
 }
 
 // loadViews returns the stored servers and the dedicated witnesses, all as down. It needs the mutex.
-func (l *Leaderless) loadViews() (views []*View, _ error) {
-	err := l.Store.ScanApplied(records.MakeKey(records.PrefixServer), func(key, value []byte) error {
+func (l *Leaderless) loadViews(ctx context.Context) (views []*View, _ error) {
+	witnesses, err := l.Store.ListRequiredWitnesses(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = l.Store.ScanApplied(records.MakeKey(records.PrefixServer), func(key, value []byte) error {
 		var record serverRecord
 		err := records.DecodeValue(key, value, &record)
 		views = append(views, &View{
@@ -38,7 +42,7 @@ func (l *Leaderless) loadViews() (views []*View, _ error) {
 		})
 		return err
 	})
-	for _, required := range l.Store.ListRequiredWitnesses() {
+	for _, required := range witnesses {
 		if required.IsDedicated {
 			views = append(views, &View{Store: object.StoreID(required.ID), Name: required.Name, ControlAddress: required.Address, isDedicatedWitness: true})
 		}
@@ -56,8 +60,9 @@ func (l *Leaderless) loadViews() (views []*View, _ error) {
 }
 
 // resumeCampaign needs the mutex.
-func (l *Leaderless) resumeCampaign() error {
-	views, err := l.loadViews()
+func (l *Leaderless) resumeCampaign(ctx context.Context) error {
+	// The change that causes this call is not repeated, so it must take effect even if its caller has gone.
+	views, err := l.loadViews(context.WithoutCancel(ctx))
 	lossByID := map[uint64]quorum.Loss{}
 	for _, view := range views {
 		lossByID[uint64(view.Store)] = getLoss(view.Policy, view.IsReplaced)
@@ -67,7 +72,7 @@ func (l *Leaderless) resumeCampaign() error {
 }
 
 // Announce tells the election of a witness that has started, possibly with another address or another disk.
-func (l *Leaderless) Announce(identity control.Identity) error {
+func (l *Leaderless) Announce(ctx context.Context, identity control.Identity) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.identityByName == nil {
@@ -79,19 +84,19 @@ func (l *Leaderless) Announce(identity control.Identity) error {
 	}
 	l.identityByName[identity.Name] = identity
 	l.Store.SetWitnessAddress(uint64(identity.Store), identity.ControlAddress)
-	return l.resumeCampaign()
+	return l.resumeCampaign(ctx)
 }
 
 // DeclareDead lets the election proceed without the named server.
-func (l *Leaderless) DeclareDead(name string) error {
+func (l *Leaderless) DeclareDead(ctx context.Context, name string) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	views, err := l.loadViews()
+	views, err := l.loadViews(ctx)
 	if err == nil && !slices.ContainsFunc(views, func(view *View) bool { return view.Name == name }) {
 		return fmt.Errorf("%w %q", ErrUnknownServer, name)
 	}
 	l.deadNames = append(l.deadNames, name)
-	return l.resumeCampaign()
+	return l.resumeCampaign(ctx)
 }
 
 // Reset follows an election. It returns the arguments of DeclareDead, which the leader must store.
@@ -105,7 +110,7 @@ func (l *Leaderless) Reset() (deadNames []string) {
 // ProbeServers returns the stored servers and the dedicated witnesses. Those that answer now are up.
 func (l *Leaderless) ProbeServers(ctx context.Context) ([]*View, error) {
 	l.mutex.Lock()
-	views, err := l.loadViews()
+	views, err := l.loadViews(ctx)
 	l.mutex.Unlock()
 	var probes sync.WaitGroup
 	for _, view := range views {

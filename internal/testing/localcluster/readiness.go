@@ -34,7 +34,7 @@ func (c *Cluster) waitForServers(parentCtx context.Context, servers []Node) erro
 		return err
 	}
 	isReadyByName := make(map[string]bool)
-	_, err = c.admin.WaitForStatus(ctx, func(status admin.Status) error {
+	_, err = c.admin.WaitForDiagnosticStatus(ctx, func(status admin.Status) error {
 		if status.IsUnconfirmed && slices.ContainsFunc(unpausedServers, func(node Node) bool { return node.Kind == KindDS }) {
 			return errors.New(status.Health.FormatProblems())
 		}

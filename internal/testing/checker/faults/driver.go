@@ -215,12 +215,7 @@ func (d *Driver) waitForStatus(ctx context.Context, check func(admin.Status) err
 }
 
 func (d *Driver) waitForLeader(ctx context.Context) error {
-	return d.waitForStatus(ctx, func(status admin.Status) error {
-		if status.LeaderID == 0 {
-			return errors.New(status.WaitReason)
-		}
-		return nil
-	})
+	return d.waitForStatus(ctx, func(admin.Status) error { return nil })
 }
 
 func (d *Driver) waitUntilOnline(ctx context.Context) error {
