@@ -70,6 +70,8 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 ## Witnesses and old disks
 
 - [One set of witnesses](witness-quorums.md)
+- [Two failure domains and an absent member](absent-member.md)
+- [An old host outvotes the current member](divergent-members.md)
 - [The MDS records every Linux flush](flush-records.md)
 - [Two members of three, with data servers as witnesses](member-witnesses.md)
 - [Detecting a short rollback of a single MDS member](metadata-rollback.md)

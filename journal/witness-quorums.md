@@ -82,7 +82,7 @@ must serve. So no rule keeps both that promise and the change (`mds/old-host-out
 | A site is lost, and a remaining member restarts. Reads stop in 9 of 9 runs, and in 0 of 12 of ca1c134a. | A start of two members needs both domains. The release shrank its member witnesses to the running one. | Open, a regression: `mds/lost-site-and-member-restart-stop-reads` |
 | One of two servers is down in each domain at a start. | The first to fail stayed a full witness. | Fixed: it becomes a standby. |
 
-Both scripts also check that starting the third member ends the outage, in the second case with an empty directory. No change of the quorums has been tried for them.
+Both scripts also check that starting the third member ends the outage, in the second case with an empty directory. [Later quorums](absent-member.md) fix both, and [the old host](divergent-members.md) was reviewed.
 
 ## Cost
 

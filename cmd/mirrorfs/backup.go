@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,37 +14,52 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/restore"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
 
 func newBackupCommand(global *globalFlags) *cobra.Command {
-	return &cobra.Command{
+	var memberDirectory string
+	command := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Write a backup of the metadata while the cluster runs",
 		Long: `Write a consistent backup of the metadata while the cluster runs. It holds names, attributes
 and mirror locations, not file contents or the cluster key. FILE is replaced only by a complete backup.`,
 		Example: "  mirrorfs backup --cluster demo metadata.backup",
 		Args:    cobra.ExactArgs(1),
-		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
-			path, err := resolveBackupPath(arguments[0])
-			if err != nil {
-				return err
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("from-directory") {
+				return global.saveBackup(command, arguments[0], func(ctx context.Context, output io.Writer) error {
+					return metastore.BackUpDirectory(ctx, memberDirectory, output)
+				})
 			}
-			var size int64
-			err = durabledir.ReplaceFile(path, 0o600, func(file *os.File) (err error) {
-				if err = operator.WriteBackup(command.Context(), file); err == nil {
-					size, err = file.Seek(0, io.SeekCurrent)
-				}
-				return err
-			})
-			if err != nil {
-				return err
-			}
-			return global.printLine(command, addJSONPath(arguments[0], map[string]any{"size": size}), "Wrote %s to %s.", humanize.IBytes(uint64(size)), arguments[0])
-		}),
+			return global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
+				return global.saveBackup(command, arguments[0], operator.WriteBackup)
+			})(command, arguments)
+		},
 	}
+	command.Flags().StringVar(&memberDirectory, "from-directory", "", "read the `DIRECTORY` of a stopped member instead of the running cluster")
+	return command
+}
+
+func (g *globalFlags) saveBackup(command *cobra.Command, name string, writeBackup func(context.Context, io.Writer) error) error {
+	path, err := resolveBackupPath(name)
+	if err != nil {
+		return err
+	}
+	var size int64
+	err = durabledir.ReplaceFile(path, 0o600, func(file *os.File) (err error) {
+		if err = writeBackup(command.Context(), file); err == nil {
+			size, err = file.Seek(0, io.SeekCurrent)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return g.printLine(command, addJSONPath(name, map[string]any{"size": size}), "Wrote %s to %s.", humanize.IBytes(uint64(size)), name)
 }
 
 // resolveBackupPath returns the regular file that a backup to path replaces, or path if nothing has that name.

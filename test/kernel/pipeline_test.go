@@ -79,15 +79,15 @@ func (r *pipelineRun) start() {
 	})
 }
 
-// waitForOutput returns the server of the first mirror of the file name, once any of runs has begun to write it.
+// waitForOutput returns the server of the first mirror of the file name, once any of runs has a write intent on it.
 func waitForOutput(t *testing.T, runs []*pipelineRun, name string) (server string) {
-	waitUntil(t, name+" has a mirror", func() bool {
+	waitUntil(t, name+" has a write intent", func() bool {
 		for _, run := range runs {
 			if len(run.finished) > 0 {
 				t.Fatalf("the pipeline ended before a fault on %s: %v", name, <-run.finished)
 			}
 			explanation, err := run.cluster.Admin().ExplainFile(t.Context(), path.Join("/", run.workDirectory, name))
-			if err == nil && len(explanation.Mirrors) > 0 {
+			if err == nil && explanation.IntentHolder != "" {
 				server = explanation.Mirrors[0].ServerName
 			}
 		}

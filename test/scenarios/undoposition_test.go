@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"slices"
@@ -42,21 +41,27 @@ func (c *cluster) openWithRecordedContent(isLinux bool, content []byte) (file *h
 }
 
 // requireUndoByPosition revokes a writer while the server of one mirror is paused. The writer then overwrites
-// and extends that mirror, and the other is lost. The file must return without an operator, and without those writes.
+// and extends that mirror, and the other is lost. The file must return without an operator, with the size
+// of the fenced mirror, and exactly the bytes that the other had at the pause.
 func (c *cluster) requireUndoByPosition(isLinux bool, writes divergentWrites) {
 	saved, unsaved := generateData(1, savedFileSize), generateData(2, unsavedWriteCount*writes.writeSize)
 	file, writerName := c.openWithRecordedContent(isLinux, saved)
+	expected, expectedSize := slices.Concat(saved, make([]byte, len(unsaved))), len(saved)
 	fenced, unfenced := file.Mirrors[:1], file.Mirrors[1:]
 	fencedServer, unfencedServer := c.FindDataServer(fenced[0].Address).Name, c.FindDataServer(unfenced[0].Address).Name
 	for index := range unsavedWriteCount {
 		offset, data := uint64(writes.offset+index*writes.writeSize), unsaved[index*writes.writeSize:][:writes.writeSize]
 		if writes.isOnFenced(index) {
 			c.WriteMirrors(fenced, offset, data)
+			expectedSize = max(expectedSize, int(offset)+len(data))
 		}
 		if writes.isOnUnfenced(index) {
 			c.WriteMirrors(unfenced, offset, data)
+			copy(expected[offset:], data)
 		}
 	}
+	// The receipts of this file record a position of both servers that covers those writes.
+	c.saveFiles(contentByPath{"other": saved[:1]})
 	c.applyToNodes(c.PauseNode, unfencedServer)
 	harness.WaitUntil(c.t, "the paused server is offline", func() bool { return !c.getServerStatus(unfencedServer).IsOnline })
 	require.NoError(c.t, c.Admin().EvictClient(c.newContext(), writerName))
@@ -70,20 +75,7 @@ func (c *cluster) requireUndoByPosition(isLinux bool, writes divergentWrites) {
 	c.applyToNodes(c.ResumeNode, "mds0")
 	c.setServerState(fencedServer, admin.ServerDead)
 	c.addDataServer()
-
-	actual, err := c.client.ReadFile(c.newContext(), "file")
-	require.NoError(c.t, err)
-	require.GreaterOrEqual(c.t, len(actual), savedFileSize)
-	// Each write from before the revocation may take effect, as a whole.
-	expected := slices.Concat(saved, make([]byte, len(unsaved)))
-	for index := range unsavedWriteCount {
-		offset, data := writes.offset+index*writes.writeSize, unsaved[index*writes.writeSize:][:writes.writeSize]
-		if bytes.HasPrefix(actual[min(offset, len(actual)):], data) {
-			copy(expected[offset:], data)
-		}
-	}
-	require.LessOrEqual(c.t, len(actual), max(savedFileSize, writes.offset+len(unsaved)))
-	c.requireIntact(contentByPath{"file": expected[:len(actual)]})
+	c.requireIntact(contentByPath{"file": expected[:expectedSize]})
 }
 
 func testUndoByPosition(t *testing.T, writesByName map[string]divergentWrites) {

@@ -239,27 +239,57 @@ func TestTwoMembersServeAfterCommitWithoutSpareWitness(t *testing.T) {
 	require.NoError(t, c.client.Mkdir(c.newContext(), "saved/19/child", 0o755))
 }
 
-func TestLastServerOfTwoDomainsServesReadsBesideTwoMembers(t *testing.T) {
+// No rule lets two members commit beside less than half of the witnesses; see journal/absent-member.md.
+func TestLastServerOfTwoDomainsServesReadsOnceAnEmptyThirdMemberRuns(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{MDSMemberCount: 3, DataServerCount: 4, FailureDomainCount: 2})
 	require.NoError(t, c.client.Mkdir(c.newContext(), "/directory", 0o755))
 	status, err := c.Admin().WaitUntilSafe(c.newContext())
 	require.NoError(t, err)
-	c.applyToNodes(c.KillNode, "ds1", "ds3", fmt.Sprint("mds", status.LeaderID%3))
-	harness.WaitUntil(t, "the leader has noticed all three", func() bool {
-		current := c.GetStatus()
-		return current.CountOnlineServers() == 2 && current.Members[status.LeaderID%3].State == admin.MemberUnreachable
-	})
-	c.applyToNodes(c.KillNode, "ds0")
+	lostMember := fmt.Sprint("mds", status.LeaderID%3)
+	c.DestroyNode(lostMember)
+	c.applyToNodes(c.KillNode, "ds1", "ds3", "ds0")
+	c.waitUntilElectionIsBlocked()
+	c.applyToNodes(c.StartNode, lostMember)
 	_, err = c.NewClient(client.Options{}).Resolve(c.newContext(), "/directory")
 	require.NoError(t, err)
+}
 
-	c.applyToNodes(c.KillNode, "ds2")
-	_, err = c.Admin().WaitForDiagnosticStatus(c.newContext(), func(status admin.Status) error {
-		if status.WaitReason == "" {
-			return fmt.Errorf("the status names no wait for witnesses: %v", status.Health)
-		}
-		return nil
-	})
+func (c *cluster) waitUntilElectionIsBlocked() {
+	c.t.Helper()
+	harness.WaitUntil(c.t, "the status names a wait for witnesses", func() bool { return c.GetDiagnosticStatus().WaitReason != "" })
+}
+
+func TestTwoMembersKeepSavingWhileTheWitnessesFailInTurn(t *testing.T) {
+	t.Parallel()
+	for _, isLeaderLast := range []bool{false, true} {
+		t.Run(fmt.Sprint("leader last=", isLeaderLast), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clustertest.Options{MDSMemberCount: 3, DataServerCount: 5})
+			status, err := c.Admin().WaitUntilSafe(c.newContext())
+			require.NoError(t, err)
+			firstNames, lastNames := []string{status.GetLeaderName(), "ds2", "ds3"}, []string{"ds4"}
+			if isLeaderLast {
+				firstNames, lastNames = firstNames[1:], append(lastNames, firstNames[0])
+			}
+			c.applyToNodes(c.KillNode, firstNames...)
+			c.saveFiles(contentByPath{"/first": generateData(1, 100)})
+			harness.WaitUntil(t, "the witnesses are replaced", func() bool { return c.GetStatus().FormatWitnesses() == "ds0, ds1, ds4" })
+			// The log frames of this file tell the followers that the replacement is committed.
+			c.saveFiles(contentByPath{"/second": generateData(2, 100)})
+			c.applyToNodes(c.KillNode, lastNames...)
+			c.saveFiles(contentByPath{"/third": generateData(3, 100)})
+		})
+	}
+}
+
+func TestFailoverWithoutMostWitnessesEndsWhenOneReturns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{MDSMemberCount: 3, DataServerCount: 5})
+	status, err := c.Admin().WaitUntilSafe(c.newContext())
 	require.NoError(t, err)
+	c.applyToNodes(c.KillNode, "ds2", "ds3", "ds4", status.GetLeaderName())
+	c.waitUntilElectionIsBlocked()
+	c.applyToNodes(c.StartNode, "ds4")
+	c.saveFiles(contentByPath{"/file": generateData(1, 100)})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/recordfile"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
@@ -40,13 +41,32 @@ type slotHeader struct {
 type revision struct {
 	number uint64
 	record witness.Record
+	// birthTime is that of the file to which a leader has last written. It is 0 if unknown.
+	birthTime int64
+}
+
+// CodeXDR implements xdr.Value. The slotHeader has the number.
+func (r *revision) CodeXDR(c *xdr.Codec) {
+	if r.record.CodeXDR(c); c.HasMoreFields() {
+		xdr.Int64(c, &r.birthTime)
+	}
+}
+
+// readBirthTime returns the creation time of file in nanoseconds, which no copy preserves. It is 0 if unknown.
+func readBirthTime(file vfs.File) int64 {
+	var status unix.Statx_t
+	if file.Fd() == vfs.InvalidFd || unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec)
 }
 
 // recordFile has two preallocated slots, which are overwritten in turn. A write thus
 // costs one data sync and no space, and a torn one leaves the previous revision.
 type recordFile struct {
 	// latest needs Store.mutex.
-	latest revision
+	latest    revision
+	birthTime int64
 
 	writeMutex    sync.Mutex
 	opened        vfs.File
@@ -58,7 +78,7 @@ type recordFile struct {
 // encodeSlot fills the start of slot, which has slotBytes, and returns that part.
 func (r revision) encodeSlot(slot []byte) []byte {
 	recordOffset := binary.Size(slotHeader{}) + 8
-	encoded := xdr.Append(slot[:recordOffset], &r.record)
+	encoded := xdr.Append(slot[:recordOffset], &r)
 	record := encoded[recordOffset:]
 	header, _ := binary.Append(encoded[:0], binary.BigEndian, slotHeader{formatVersion, uint32(len(record)), r.number, xxh3.Hash(record)}) // Its size is fixed.
 	binary.BigEndian.PutUint64(encoded[len(header):], xxh3.Hash(header))
@@ -85,7 +105,7 @@ func readSlot(file vfs.File, slotIndex int) (stored revision, _ error) {
 		return stored, nil
 	}
 	stored.number = header.Number
-	err := xdr.Unmarshal(record, &stored.record)
+	err := xdr.Unmarshal(record, &stored)
 	return stored, err
 }
 
@@ -120,7 +140,7 @@ func (s *Store) openFile(lineageID uint64) (*recordFile, error) {
 	}
 	content := make([]byte, slotCount*slotBytes)
 	for slotIndex := range slotCount {
-		revision{1, initial}.encodeSlot(content[slotIndex*slotBytes:])
+		revision{number: 1, record: initial}.encodeSlot(content[slotIndex*slotBytes:])
 	}
 	if err := durabledir.ReplaceLockedFile(s.fileSystem, path, content); err != nil {
 		return nil, err
@@ -136,6 +156,7 @@ func (s *Store) loadFile(path string) (_ *recordFile, err error) {
 	if file.opened, err = s.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
+	file.birthTime = readBirthTime(file.opened)
 	for slotIndex := range slotCount {
 		stored, slotErr := readSlot(file.opened, slotIndex)
 		if err = errors.Join(err, slotErr); stored.number > file.durableNumber {

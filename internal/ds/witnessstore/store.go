@@ -42,8 +42,13 @@ func (s *Store) MergeRecord(update witness.Record) (witness.Reply, error) {
 	}
 	s.mutex.Lock()
 	reply := witness.MakeReply(file.latest.record, update)
-	if merged, isChanged := file.latest.record.Merge(update); isChanged {
-		file.latest = revision{file.latest.number + 1, merged}
+	birthTime := file.latest.birthTime
+	reply.IsCopy = birthTime != 0 && birthTime != file.birthTime
+	if isFromLeader := update.Tail.GetLast() != (witness.Position{}); isFromLeader && update.ElectionTerm >= reply.Previous.ElectionTerm {
+		birthTime = file.birthTime
+	}
+	if merged, isChanged := file.latest.record.Merge(update); isChanged || birthTime != file.latest.birthTime {
+		file.latest = revision{file.latest.number + 1, merged, birthTime}
 	}
 	requiredNumber := file.latest.number
 	s.mutex.Unlock()

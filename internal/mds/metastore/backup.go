@@ -96,14 +96,25 @@ func restoreBackup(ctx context.Context, config Config, input io.Reader, minimumT
 	return BackupInfo(dump.applied), errors.Join(log.appendFrame(ctx, state, seed, nil), log.close())
 }
 
-// ScanApplied calls visit for each applied key with prefix. It needs no leader, so the values may be outdated.
+// PrefixScan calls visit for each key with prefix, in order.
+type PrefixScan func(prefix []byte, visit func(key, value []byte) error) error
+
+// ScanApplied is a PrefixScan of the applied keys. It needs no leader, so the values may be outdated, and of different entries.
 func (s *Store) ScanApplied(prefix []byte, visit func(key, value []byte) error) error {
-	return s.applier.readConsistently(func(_ entryID, iterator *pebble.Iterator) error {
-		for iterator.SeekGE(prefix); iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix); iterator.Next() {
-			if err := visit(iterator.Key(), iterator.Value()); err != nil {
-				return err
-			}
-		}
-		return iterator.Error()
-	})
+	return s.applier.applied.getValue().database.scanPrefix(prefix, visit)
+}
+
+func (d *database) scanPrefix(prefix []byte, visit func(key, value []byte) error) error {
+	if !d.acquire() {
+		return ErrClosed
+	}
+	defer d.release()
+	iterator, err := d.engine.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{prefix[0] + 1}})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); err == nil && iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix); iterator.Next() {
+		err = visit(iterator.Key(), iterator.Value())
+	}
+	return errors.Join(err, d.checkReadError(iterator.Close()))
 }

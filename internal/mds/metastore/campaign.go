@@ -126,6 +126,9 @@ func (n *node) recordTerm(ctx context.Context, current *campaign, target quorum.
 			if err == nil {
 				current.election.RecordAnswer(target.ID, reply.Previous)
 			}
+			if reply.IsCopy {
+				current.election.RecordCopy(target.ID)
+			}
 		})
 		if err == nil {
 			return

@@ -36,6 +36,8 @@ type Config struct {
 	CallWitness WitnessCall
 	// CountReachableServers probes the addresses of a HandoverOffer. If it is nil, the member accepts no offer.
 	CountReachableServers func(ctx context.Context, addresses []string) int
+	// LoadTerms returns the records, in order, that each Leader has stored with its first batch. It may be nil.
+	LoadTerms func(PrefixScan) ([]TermRecord, error)
 	// CacheBytes is the size of the block cache; 0 means 768 MiB.
 	CacheBytes int64
 	// FileSystem holds Directory; nil means that of the operating system.

@@ -100,6 +100,7 @@ func (n *node) beginLeadership() {
 	tail.Entries = append(tail.Entries, witness.Entry{Term: current.term})
 	current.witnesses = startWitnessWriter(n, n.wonConfig, tail)
 	n.leadership = current
+	n.compareLeaderLog()
 }
 
 func (n *node) endLeadership() {

@@ -66,10 +66,12 @@ type node struct {
 	// isTrusted is defined in package quorum.
 	isTrusted bool
 	// waitReason says why the member has not joined, or why its latest campaign was blocked.
-	waitReason  string
-	incarnation uint64
-	joinIndex   uint64
-	peersByID   map[uint64]*peer
+	waitReason string
+	// divergenceReason is empty unless the commits of a peer contradict those of this member.
+	divergenceReason string
+	incarnation      uint64
+	joinIndex        uint64
+	peersByID        map[uint64]*peer
 	// state and lastID include changes that are not durable yet.
 	state  memberState
 	lastID entryID
@@ -373,8 +375,8 @@ func (n *node) publishState() {
 		IsSeed:  n.state.SeedIndex != 0 && n.state.SeedIndex == n.lastID.Index,
 		IsVoter: n.state.IsVoter, IsStalled: n.isLogStalled(), IsBlocked: n.isBlocked(),
 	})
-	status := Status{MemberID: n.config.MemberID, Role: RoleWaiting, Term: n.state.Term, WaitReason: n.waitReason}
-	if n.raft != nil {
+	status := Status{MemberID: n.config.MemberID, Role: RoleWaiting, Term: n.state.Term, WaitReason: cmp.Or(n.divergenceReason, n.waitReason)}
+	if n.raft != nil && n.divergenceReason == "" {
 		if status.LeaderID = n.raft.BasicStatus().Lead; status.LeaderID == raft.None {
 			status.BlockedCandidateID = n.findBlockedCandidate()
 		}

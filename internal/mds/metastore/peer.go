@@ -24,6 +24,7 @@ type peer struct {
 	cancelSnapshot context.CancelFunc
 	// versionErr is set from a refused greeting of another release until the next report.
 	versionErr error
+	comparison
 }
 
 // The node implements transportHandler.
@@ -42,7 +43,9 @@ func (n *node) onReport(peerID uint64, report memberReport, outbox chan<- *raftp
 		}
 		wasConnected := sender.outbox != nil
 		sender.report, sender.outbox = report, outbox
-		sender.versionErr = nil
+		if sender.versionErr = nil; !wasConnected {
+			n.sendCommitSummary(peerID)
+		}
 		if n.raft == nil {
 			n.admission.recordReport(peerID, report)
 			n.tryJoin()
@@ -94,7 +97,9 @@ func (n *node) onMessage(incarnation uint64, message *raftpb.Message) {
 		if message.GetFrom() == n.leaderID.getValue() {
 			n.leaderProbe.silentTicks = 0
 		}
-		if n.acceptsMessage(incarnation, message) {
+		if message.GetType() == summaryMessageType {
+			n.handleCommitSummary(incarnation, message)
+		} else if n.acceptsMessage(incarnation, message) {
 			n.stepMessage(message)
 		}
 	})
@@ -116,7 +121,7 @@ func (n *node) resetProgress(peerID uint64) {
 }
 
 func (n *node) canCommunicate(other *peer) bool {
-	return n.raft != nil && other.report.LineageID == n.state.LineageID && !n.isLogStalled()
+	return n.raft != nil && other.report.LineageID == n.state.LineageID && !n.isLogStalled() && n.divergenceReason == ""
 }
 
 func (n *node) acceptsMessage(incarnation uint64, message *raftpb.Message) bool {

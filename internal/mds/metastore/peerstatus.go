@@ -62,13 +62,15 @@ func (n *node) isReachable(id uint64) bool {
 	return id == n.config.MemberID || slices.Contains(connectedIDs[:], id)
 }
 
-// GetAbsentMemberID returns a member to which the leader has no link, or 0.
+// GetAbsentMemberID returns the member to which the leader has no link, or 0.
+// Without a link to either, it cannot know which will return, so it keeps the stored ID.
 func (l *Leader) GetAbsentMemberID() uint64 {
 	n := l.witnesses.node
-	for _, id := range n.config.getMemberIDs() {
-		if !n.isReachable(id) {
-			return id
-		}
+	switch ids := slices.DeleteFunc(n.config.getMemberIDs(), n.isReachable); len(ids) {
+	case 0:
+		return 0
+	case 1:
+		return ids[0]
 	}
-	return 0
+	return l.GetWitnessConfig().Current.AbsentMemberID
 }

@@ -79,7 +79,7 @@ func (c *testCluster) startMembers(ids ...uint64) {
 		config.MemberID, config.Peers = id, map[uint64]string{1: "1", 2: "2", 3: "3"}
 		config.Listener, config.ServerTLS, config.ClientTLS = listener, c.serverTLS, c.clientTLS
 		config.Logger = c.logger
-		config.CallWitness = c.witnesses.mergeRecord
+		config.CallWitness, config.LoadTerms = c.witnesses.mergeRecord, loadTestTerms
 		config.CountReachableServers = func(context.Context, []string) int {
 			defer member.probeCount.Add(1)
 			return int(member.reachableCount.Load())

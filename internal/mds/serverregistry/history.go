@@ -25,18 +25,22 @@ type clusterRecord struct {
 // CodeXDR implements xdr.Value.
 func (r *clusterRecord) CodeXDR(c *xdr.Codec) { xdr.Uint64(c, &r.ClusterID) }
 
-// termRecord describes the start of one leadership term.
-type termRecord struct {
-	Term, Nonce uint64
-	// StartIndex is the index of the last entry before the term. Earlier programs stored a higher one.
-	StartIndex uint64
-}
+type termRecord metastore.TermRecord
 
 // CodeXDR implements xdr.Value.
 func (r *termRecord) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.Term)
 	xdr.Uint64(c, &r.Nonce)
 	xdr.Uint64(c, &r.StartIndex)
+}
+
+// LoadTerms is metastore.Config.LoadTerms.
+func LoadTerms(scan metastore.PrefixScan) (terms []metastore.TermRecord, err error) {
+	err = scan(records.MakeKey(records.PrefixTerm), func(key, value []byte) error {
+		terms = append(terms, metastore.TermRecord{})
+		return records.DecodeValue(key, value, (*termRecord)(&terms[len(terms)-1]))
+	})
+	return terms, err
 }
 
 var restoreKey = records.MakeKey(records.PrefixRestore)

@@ -29,6 +29,7 @@ type fakeDataServer struct {
 	// diskMutex and isDiskFailing affect only MergeWitnessRecord.
 	diskMutex     sync.Mutex
 	isDiskFailing atomic.Bool
+	witnessRecord witness.Record
 }
 
 func (f *fakeDataServer) changeIdentity(change func(*control.Identity)) control.Identity {
@@ -67,7 +68,9 @@ func (f *fakeDataServer) MergeWitnessRecord(_ context.Context, request control.W
 	if f.isDiskFailing.Load() {
 		return witness.Reply{}, control.ErrNoSpace
 	}
-	return witness.MakeReply(witness.Record{}, request.Record), nil
+	reply := witness.MakeReply(f.witnessRecord, request.Record)
+	f.witnessRecord, _ = f.witnessRecord.Merge(request.Record)
+	return reply, nil
 }
 
 func (f *fakeDataServer) EndRun(control.Header) error {

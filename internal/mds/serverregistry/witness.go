@@ -61,9 +61,11 @@ func (r *Registry) surveyWitnesses() *witnessSurvey {
 func (s *witnessSurvey) addServer(view *View) {
 	id, isDown := uint64(view.Store), view.State == recovery.ServerDown || view.State == recovery.ServerDead
 	candidate := quorum.Candidate{Witness: view.DescribeWitness(), Condition: view.getCondition(), IsInMaintenance: view.Policy == PolicyMaintenance}
-	if isDown {
+	// A dead server may answer probes although it stores nothing.
+	if isDown || view.Policy == PolicyDead {
 		s.lossByID[id] = getLoss(view.Policy, view.IsReplaced)
-	} else if view.State == recovery.ServerUp || !view.IsReplaced {
+	}
+	if view.State == recovery.ServerUp || !isDown && !view.IsReplaced {
 		s.stateByID[id] = view.State
 	}
 	switch {

@@ -89,3 +89,35 @@ func TestChangeNeedsTwoServersBesideDomainInMaintenance(t *testing.T) {
 		fake.isDiskFailing.Store(true)
 	}
 }
+
+func TestChangeReachesAllDomainsButAHungOne(t *testing.T) {
+	for _, otherDomains := range [][]string{{"b", "c"}, {"b", "c", "d"}} {
+		registry, fakes := startWitnesses(t, otherDomains...)
+		for _, hung := range fakes {
+			previousIndex := registry.config.Leader.GetCommittedIndex()
+			countHolders := func() (count int) {
+				for _, fake := range fakes {
+					if fake != hung {
+						fake.diskMutex.Lock()
+						if fake.witnessRecord.Tail.GetLast().Index > previousIndex {
+							count++
+						}
+						fake.diskMutex.Unlock()
+					}
+				}
+				return count
+			}
+			func() {
+				hung.diskMutex.Lock()
+				defer hung.diskMutex.Unlock()
+				require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+				require.GreaterOrEqual(t, countHolders(), 2)
+				require.Eventually(t, func() bool { return countHolders() == len(otherDomains) }, time.Minute, time.Millisecond)
+			}()
+		}
+		failDisks(fakes[2:])
+		require.NoError(t, acknowledgeChange(t, registry, time.Minute), "two domains remain")
+		failDisks(fakes[1:])
+		requireRefusal(t, registry, "one domain remains")
+	}
+}

@@ -83,11 +83,7 @@ func (g CommitGate) GetCommitIndex(set Set, witnesses WitnessProgress) uint64 {
 			continue
 		}
 		commitIndex = max(commitIndex, witnesses.GetIndex(func(hasEntry Subset) bool {
-			if !isTrusted {
-				return set.IsMajority(hasEntry)
-			}
-			holderCount, _ := set.countMatches(hasEntry)
-			return set.IsCommitQuorum(hasEntry) || omitted.ID == set.AbsentMemberID && holderCount > 0
+			return set.isPairQuorum(hasEntry, isTrusted, func(id uint64) bool { return id != omitted.ID })
 		}, pairIndex))
 	}
 	return commitIndex

@@ -45,6 +45,7 @@ type Election struct {
 	// merged is the merge of the records before this election.
 	merged           witness.Record
 	recordByID       map[uint64]witness.Record
+	copyIDs          []uint64
 	isTrustedByVoter map[uint64]bool
 }
 
@@ -62,6 +63,13 @@ func (e *Election) RecordAnswer(id uint64, previous witness.Record) {
 	e.merged, _ = e.merged.Merge(previous)
 }
 
+// RecordCopy notes that the answer of the witness id had witness.Reply.IsCopy. Unlike after a crash, it may have lost entries.
+func (e *Election) RecordCopy(id uint64) { e.copyIDs = append(e.copyIDs, id) }
+
+func (e *Election) hasOriginalRecord(id uint64) bool {
+	return e.HasRecord(id) && !slices.Contains(e.copyIDs, id)
+}
+
 // HasAnswer reports whether the witness id has stored the term.
 func (e *Election) HasAnswer(id uint64) bool {
 	_, found := e.recordByID[id]
@@ -74,7 +82,12 @@ func (e *Election) HasRecord(id uint64) bool { return e.HasAnswer(id) && !e.reco
 // IsTermOnQuorum reports whether no voter that forgets its vote can become trusted under an earlier leader.
 // It covers every set, because an earlier leader may already be writing to the next one.
 func (e *Election) IsTermOnQuorum() bool {
-	return !slices.ContainsFunc(e.sets, func(set Set) bool { return !set.IsCommitQuorum(e.HasAnswer) })
+	return !slices.ContainsFunc(e.sets, func(set Set) bool { return !set.isPairQuorum(e.HasAnswer, true, e.hasVote) })
+}
+
+func (e *Election) hasVote(memberID uint64) bool {
+	_, found := e.isTrustedByVoter[memberID]
+	return found
 }
 
 // RecordVote notes a granted vote, which may be the candidate's own.
@@ -149,9 +162,6 @@ func (e *Election) hasTrustedMajority() bool {
 // hasMajority reports whether the answers of set reveal each term and each commit of
 // which only one voter knew, and prevent all further such commits in earlier terms.
 func (e *Election) hasMajority(set Set) bool {
-	if _, hasVoted := e.isTrustedByVoter[set.AbsentMemberID]; hasVoted && !set.hasAllSurvivors(e.HasRecord, nil) {
-		return false
-	}
 	if set.IsProvisional() {
 		// Release ca1c134a wrote to as few as half of the witnesses, rounded down, and could omit the bound of an exclusion.
 		missingCount, _ := set.countMatches(Subset(e.HasRecord).getComplement())
@@ -160,7 +170,7 @@ func (e *Election) hasMajority(set Set) bool {
 			return false
 		}
 	}
-	return set.IsMajority(e.HasRecord)
+	return set.isPairQuorum(e.hasOriginalRecord, false, e.hasVote)
 }
 
 // hasReadQuorum reports whether the answers of set reveal each acknowledged change, or as many as the surviving witnesses can.

@@ -42,8 +42,8 @@ type Set struct {
 	// DomainCount is the number of failure domains that a write quorum spans: 2, or 1 if there is no
 	// second one outside maintenance. It is 0 in a provisional set.
 	DomainCount int `json:"domain_count"`
-	// AbsentMemberID, unless it is 0, lets the other two members commit with any one witness, and an election with its
-	// vote then needs them all. That keeps files readable beside what is left of two failure domains.
+	// AbsentMemberID, unless it is 0, is a member that was down at the selection. The
+	// other two can then serve reads, and restart, beside either of two failure domains.
 	AbsentMemberID uint64 `json:"absent_member_id,omitempty"`
 }
 
@@ -103,6 +103,28 @@ func (s Set) IsCommitQuorum(isMatch Subset) bool {
 
 // IsMajority reports whether isMatch includes a witness of every commit quorum. It is then a read quorum too.
 func (s Set) IsMajority(isMatch Subset) bool { return !s.IsCommitQuorum(isMatch.getComplement()) }
+
+// isPairQuorum reports whether the two members in isInPair may elect and commit with isMatch.
+//
+// Two pairs share one member, so their quorums must intersect unless that member remembers both. Normally a
+// trusted pair needs a commit quorum, and any other a majority. AbsentMemberID gives the smaller quorum to the
+// pair without that member instead. One of these two is current, and so holds all that this pair has committed.
+func (s Set) isPairQuorum(isMatch Subset, isTrusted bool, isInPair func(memberID uint64) bool) bool {
+	switch {
+	case s.AbsentMemberID == 0:
+		return s.IsMajority(isMatch) || isTrusted && s.IsCommitQuorum(isMatch)
+	case isInPair(s.AbsentMemberID):
+		return !s.isRemainingQuorum(isMatch.getComplement())
+	}
+	return s.isRemainingQuorum(isMatch) && (isTrusted || s.IsReadQuorum(isMatch))
+}
+
+// isRemainingQuorum reports whether isMatch has a commit quorum, or all witnesses of a failure domain.
+func (s Set) isRemainingQuorum(isMatch Subset) bool {
+	_, domainCount := s.countMatches(matchAll)
+	_, incompleteDomainCount := s.countMatches(isMatch.getComplement())
+	return s.IsCommitQuorum(isMatch) || incompleteDomainCount < domainCount
+}
 
 // HasSpareDomain reports whether a write quorum survives the loss of any one failure domain.
 func (s Set) HasSpareDomain() bool {

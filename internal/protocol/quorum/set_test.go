@@ -141,3 +141,20 @@ func TestServerOfTwoDomainsThatIsDownCanReturnButIsNotAwaited(t *testing.T) {
 		require.True(t, set.IsWriteQuorum(isUp) && set.IsReadQuorum(isUp) && set.IsMajority(isUp), states)
 	}
 }
+
+func TestEveryMajorityInBothDomainsServesBesideAnAbsentMember(t *testing.T) {
+	for _, candidates := range []string{"a b", "a1 a2 b", "a1 a2 b1 b2", "a1 a2 a3 b1 b2 b3"} {
+		set := KeepWitnesses(SelectWitnesses(Set{}, parseCandidates(candidates), 0), 3)
+		withAbsent, withoutAbsent := func(id uint64) bool { return id != 1 }, func(id uint64) bool { return id != 3 }
+		for mask := range uint(1) << len(set.Witnesses) {
+			subset, label := Subset(func(id uint64) bool { return mask>>(id-1)&1 == 1 }), fmt.Sprintf("%s, mask %b", candidates, mask)
+			if witnessCount, domainCount := set.countMatches(subset); 2*witnessCount > len(set.Witnesses) && domainCount == 2 {
+				require.True(t, set.isPairQuorum(subset, false, withAbsent) && set.isPairQuorum(subset, false, withoutAbsent), label)
+			}
+			require.False(t, set.isPairQuorum(subset, true, withAbsent) && set.isPairQuorum(subset.getComplement(), true, withoutAbsent), label)
+		}
+		for _, domain := range []string{"a", "b"} {
+			require.True(t, set.isPairQuorum(func(id uint64) bool { return set.Witnesses[id-1].FailureDomain == domain }, false, withoutAbsent), candidates)
+		}
+	}
+}

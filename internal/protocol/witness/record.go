@@ -138,6 +138,8 @@ type Reply struct {
 	Previous Record
 	// Last is the end of the merged Tail.
 	Last Position
+	// IsCopy means that the record is in a copy of its file, to which no leader has written yet.
+	IsCopy bool
 }
 
 // MakeReply returns the Reply of a witness that has merged update into previous.
@@ -146,11 +148,12 @@ func MakeReply(previous, update Record) Reply {
 	if update.Tail.GetLast() != (Position{}) {
 		previous.Tail.Entries = nil
 	}
-	return Reply{previous, merged.Tail.GetLast()}
+	return Reply{Previous: previous, Last: merged.Tail.GetLast()}
 }
 
 // CodeXDR implements xdr.Value.
 func (r *Reply) CodeXDR(c *xdr.Codec) {
 	r.Previous.CodeXDR(c)
 	r.Last.CodeXDR(c)
+	xdr.Bool(c, &r.IsCopy)
 }
