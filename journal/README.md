@@ -554,6 +554,10 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 
 </details>
 
+## Snapshots
+
+- [Snapshots of directory trees](snapshots.md)
+
 ## Backup and restore
 
 - [Restoring the metadata](restore.md)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
@@ -33,7 +34,7 @@ func newNameSet(change uint64) *nameSet {
 
 // excludesName takes the directory's current change attribute. s may be nil.
 func (s *nameSet) excludesName(name string, change uint64) bool {
-	if s == nil || !s.isComplete || s.change != change {
+	if s == nil || !s.isComplete || s.change != change || name == coherence.SnapshotDirectoryName {
 		return false
 	}
 	_, found := s.hashes[maphash.String(nameHashSeed, name)]

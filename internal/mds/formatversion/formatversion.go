@@ -13,7 +13,7 @@ const (
 	Database = 3
 	// Dump covers the stream of a backup or a snapshot.
 	Dump = 1
-	// Namespace covers inodes, directories, xattrs, ACLs, quotas and the trash.
+	// Namespace covers inodes, directories, xattrs, ACLs, quotas, the trash and snapshots.
 	Namespace = 9
 	// Keyed covers the records and indexes of mirrors, repairs and data servers.
 	Keyed = 9

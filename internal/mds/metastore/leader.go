@@ -12,8 +12,10 @@ import (
 
 const (
 	idCounterBits = 40
-	// MaxTerm is the highest term for which AllocateID is unique.
-	MaxTerm = 1<<(64-idCounterBits) - 1
+	// IDLimit exceeds every result of AllocateID. The namespace derives the IDs in snapshots above it.
+	IDLimit = 1 << 61
+	// MaxTerm is the highest term whose IDs are below IDLimit.
+	MaxTerm = IDLimit>>idCounterBits - 1
 )
 
 // Leader reads and writes the metadata for one leadership term. It is safe for concurrent use.

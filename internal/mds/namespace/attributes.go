@@ -156,6 +156,9 @@ const accessTimeResolution = 24 * time.Hour
 
 // RecordAccess updates the atime of inode id if it is older than accessTimeResolution.
 func (n *Namespace) RecordAccess(id object.FileID) error {
+	if IsInSnapshot(id) {
+		return nil
+	}
 	current, err := n.GetInode(id)
 	if err != nil || current.AccessTime > n.clock.readClock().Add(-accessTimeResolution).UnixNano() {
 		return err

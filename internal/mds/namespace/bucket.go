@@ -27,6 +27,24 @@ type Entry struct {
 	Cookie uint64
 	ID     object.FileID
 	Type   FileType
+	// createdAfter is the time since which Name refers to the file ID. The later snapshots of the directory contain the entry.
+	createdAfter SnapshotID
+}
+
+// codeTarget codes all fields but the cookie.
+func (e *Entry) codeTarget(c *xdr.Codec) {
+	storedType := e.Type
+	if e.createdAfter != 0 {
+		storedType |= hasHistoryFlag
+	}
+	xdr.Uint64(c, &e.ID)
+	if xdr.Uint32(c, &storedType); c.IsDecoding() {
+		e.Type, e.createdAfter = storedType&^hasHistoryFlag, 0
+	}
+	if storedType&hasHistoryFlag != 0 {
+		xdr.Uint64(c, &e.createdAfter)
+	}
+	xdr.String(c, &e.Name, MaxNameLength)
 }
 
 // bucket holds the entries of one directory whose names have the same hash, almost always one.
@@ -63,9 +81,7 @@ func (b *bucket) CodeXDR(c *xdr.Codec) {
 		if c.IsDecoding() {
 			entry.Cookie = makeCookie(b.nameHash, slot)
 		}
-		xdr.Uint64(c, &entry.ID)
-		xdr.Uint32(c, &entry.Type)
-		xdr.String(c, &entry.Name, MaxNameLength)
+		entry.codeTarget(c)
 	})
 }
 
@@ -81,18 +97,18 @@ func (b *bucket) findFile(name string) object.FileID {
 	return 0
 }
 
-// insertEntry adds name in the lowest free slot and returns its cookie.
-func (b *bucket) insertEntry(name string, file *Inode) (cookie uint64, err error) {
+// insertEntry adds name in the lowest free slot, and returns its entry, which refers to no file yet.
+func (b *bucket) insertEntry(name string) (*Entry, error) {
 	if len(b.entries) == slotsPerBucket {
-		return 0, syscall.ENOSPC
+		return nil, syscall.ENOSPC
 	}
 	index, cookie := 0, makeCookie(b.nameHash, 0)
 	for index < len(b.entries) && b.entries[index].Cookie == cookie {
 		index++
 		cookie++
 	}
-	b.entries = slices.Insert(b.entries, index, Entry{Name: name, Cookie: cookie, ID: file.ID, Type: file.Type})
-	return cookie, nil
+	b.entries = slices.Insert(b.entries, index, Entry{Name: name, Cookie: cookie})
+	return &b.entries[index], nil
 }
 
 func (n *Namespace) hashName(name string) uint64 {

@@ -228,3 +228,24 @@ func (n *Namespace) ClaimNewInode(id object.FileID) bool {
 	node.isUnclaimed = false
 	return true
 }
+
+// awaitTransactions returns once every transaction that held its locks before the call has ended.
+func (c *inodeCache) awaitTransactions() {
+	var pinned []*cacheNode
+	for i := range c.shards {
+		shard := &c.shards[i]
+		shard.mutex.Lock()
+		if len(shard.nodesByID) > shard.idleCount {
+			for _, node := range shard.nodesByID {
+				if node.pinCount > 0 {
+					pinned = append(pinned, node)
+				}
+			}
+		}
+		shard.mutex.Unlock()
+	}
+	for _, node := range pinned {
+		node.mutex.RLock()
+		node.mutex.RUnlock() //nolint:staticcheck // Only the wait is needed.
+	}
+}

@@ -134,6 +134,11 @@ func setInitialAttributes(caller Credentials, directory, inode *Inode, request *
 
 // ReadSymlink returns the target of the symbolic link id, or EINVAL for another type.
 func (n *Namespace) ReadSymlink(id object.FileID) (string, error) {
+	if IsInSnapshot(id) {
+		if records, err := n.readSnapshotRecords(id); err != nil || records.symlinkTarget != "" {
+			return records.symlinkTarget, err
+		}
+	}
 	target, found, err := n.leader.Get(makeFileKey(symlinkTable, id))
 	if err != nil || found {
 		return string(target), err

@@ -53,7 +53,7 @@ type Device struct {
 //
 // Invariants: LinkCount is the number of directory entries that name the inode, or for a directory
 // 2 plus its subdirectories. Only a regular file exists with LinkCount 0, and it then has an orphan
-// record or a trash entry. Change grows with every change to the inode, its entries or its extended attributes.
+// record or a trash entry, or is a content file. Change grows with every change to the inode, its entries or its extended attributes.
 type Inode struct {
 	ID        object.FileID
 	Type      FileType
@@ -98,6 +98,8 @@ type Inode struct {
 	holeBytes uint64
 	// trailingHoleBytes is the part of Size that is known to follow all committed writes.
 	trailingHoleBytes uint64
+	// history is nil until the inode is created or changed while a snapshot exists.
+	history *inodeHistory
 }
 
 // inodeRecord is the stored form of an Inode. The ID is in the key.
@@ -113,6 +115,7 @@ const (
 	hasTrailingHoleFlag   FileType = 1 << 26
 	hasEpochsFlag         FileType = 1 << 25
 	hasACLsFlag           FileType = 1 << 24
+	hasHistoryFlag        FileType = 1 << 16
 )
 
 func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
@@ -141,8 +144,14 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	if !r.ACLs.IsZero() {
 		storedType |= hasACLsFlag
 	}
+	if r.history != nil {
+		storedType |= hasHistoryFlag
+	}
 	if xdr.Uint32(c, &storedType); c.IsDecoding() {
-		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag | hasTrailingHoleFlag | hasEpochsFlag | hasACLsFlag)
+		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag | hasTrailingHoleFlag | hasEpochsFlag | hasACLsFlag | hasHistoryFlag)
+		if r.history = nil; storedType&hasHistoryFlag != 0 {
+			r.history = new(inodeHistory)
+		}
 		r.ACLs = acl.Extension{}
 		r.NameRemovalCount = 0
 		r.holeBytes, r.trailingHoleBytes = 0, 0
@@ -176,6 +185,9 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	}
 	if storedType&hasACLsFlag != 0 {
 		r.ACLs.CodeXDR(c)
+	}
+	if storedType&hasHistoryFlag != 0 {
+		r.history.CodeXDR(c)
 	}
 	xdr.Uint32(c, &r.Mode)
 	xdr.Uint32(c, &r.UID)

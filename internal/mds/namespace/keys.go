@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -16,7 +17,14 @@ const (
 	xattrTable    = 'e' // file ID, name -> value
 	orphanTable   = 'o' // file ID -> the directory of its last name, or nothing
 	symlinkTable  = 't' // file ID -> target
-	hardLinkTable = 'u' // file ID, directory ID, cookie -> nothing; omits the link in Inode.Parent
+	hardLinkTable = 'u' // file ID, directory ID, cookie -> nothing, or its creation time as a SnapshotID; omits the link in Inode.Parent
+
+	// The tables of history records, and their index; see snapshot_history.go.
+	inodeVersionTable = '1' // file ID, last holder -> inodeVersion
+	removedEntryTable = '2' // directory ID, cookie, last holder -> removedEntry
+	removedLinkTable  = '3' // file ID, directory ID, cookie, last holder -> holderSet
+	contentTable      = '4' // file ID, last holder -> contentRecord
+	historyIndexTable = '5' // snapshot ID, key of a history record -> the bytes of its content file, as a varint
 
 	superblockKey      = "ns"
 	clockLimitKey      = "nt"
@@ -29,6 +37,11 @@ const (
 	trashAgeKeyPrefix    = "nA" // deletion time -> path
 	trashExpiryKeyPrefix = "nX" // expiry time, deletion time -> path
 	trashOriginKeyPrefix = "nO" // directory ID -> TrashOrigin
+
+	snapshotKeyPrefix        = "nS" // snapshot ID -> Snapshot
+	scheduleKeyPrefix        = "nH" // directory ID -> SnapshotSchedule
+	unfinishedCloneKeyPrefix = "nK" // ID of a content file -> nothing
+	versionIDSpaceKey        = "nV"
 
 	// fileKeyLength is the length of a table byte and a file ID.
 	fileKeyLength = 9
@@ -48,7 +61,11 @@ func makeXattrKey(id object.FileID, name string) []byte {
 }
 
 func makeHardLinkKey(id, directory object.FileID, cookie uint64) []byte {
-	key := binary.BigEndian.AppendUint64(makeFileKey(hardLinkTable, id), uint64(directory))
+	return makeLinkKey(hardLinkTable, id, directory, cookie)
+}
+
+func makeLinkKey(table byte, id, directory object.FileID, cookie uint64) []byte {
+	key := binary.BigEndian.AppendUint64(makeFileKey(table, id), uint64(directory))
 	return binary.BigEndian.AppendUint64(key, cookie)
 }
 
@@ -66,6 +83,17 @@ func readRecord(leader *metastore.Leader, key []byte, record xdr.Value) (found b
 		return false, err
 	}
 	return true, decodeRecord(key, value, record)
+}
+
+// scanRecords decodes each value in [lower, upper) into a new record, and visits it until visit returns false.
+func scanRecords[Record any, Pointer xdr.Pointer[Record]](leader *metastore.Leader, lower, upper []byte, visit func(key []byte, record Pointer) bool) error {
+	var decodeError error
+	err := leader.Scan(lower, upper, func(key, value []byte) bool {
+		record := Pointer(new(Record))
+		decodeError = decodeRecord(key, value, record)
+		return decodeError == nil && visit(key, record)
+	})
+	return cmp.Or(err, decodeError)
 }
 
 func decodeRecord(key, value []byte, record xdr.Value) error {

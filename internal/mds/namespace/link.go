@@ -120,16 +120,16 @@ func (n *Namespace) RemoveOfType(caller Credentials, location Location, expected
 // setEntry makes the name of r refer to file. An existing entry keeps its cookie, so that a listing
 // in progress returns the name exactly once. The caller adjusts the link counts of both files.
 func (t *transaction) setEntry(r *resolution, file *Inode, now int64) (err error) {
-	var cookie uint64
+	var entry *Entry
 	if r.file == nil {
-		if cookie, err = r.bucket.insertEntry(r.Name, file); err != nil {
+		if entry, err = r.bucket.insertEntry(r.Name); err != nil {
 			return err
 		}
 	} else {
-		entry := &r.bucket.entries[r.bucket.findIndex(r.Name)]
-		t.detachFile(r.directory, r.file, entry.Cookie)
-		entry.ID, entry.Type, cookie = file.ID, file.Type, entry.Cookie
+		entry = &r.bucket.entries[r.bucket.findIndex(r.Name)]
+		t.detachFile(r.directory, r.file, entry)
 	}
+	entry.ID, entry.Type, entry.createdAfter = file.ID, file.Type, t.snapshots.latest
 	r.directory.entryCount++
 	if file.Type == TypeDirectory {
 		if r.directory.LinkCount >= MaxLinkCount {
@@ -137,11 +137,7 @@ func (t *transaction) setEntry(r *resolution, file *Inode, now int64) (err error
 		}
 		r.directory.LinkCount++
 	}
-	if file.Parent == 0 {
-		file.Parent, file.cookie = r.Directory, cookie
-	} else {
-		t.batch.Set(makeHardLinkKey(file.ID, r.Directory, cookie), nil)
-	}
+	t.addBackReference(file, r.Directory, entry.Cookie)
 	file.ChangeTime = now
 	t.markChanged(file)
 	return nil
@@ -150,12 +146,16 @@ func (t *transaction) setEntry(r *resolution, file *Inode, now int64) (err error
 // removeEntry removes the name of r. The caller adjusts the link count of the file.
 func (t *transaction) removeEntry(r *resolution) {
 	index := r.bucket.findIndex(r.Name)
-	t.detachFile(r.directory, r.file, r.bucket.entries[index].Cookie)
+	t.detachFile(r.directory, r.file, &r.bucket.entries[index])
 	r.bucket.entries = slices.Delete(r.bucket.entries, index, index+1)
 }
 
 // detachFile reverts the counts and the back reference that setEntry recorded.
-func (t *transaction) detachFile(directory, file *Inode, cookie uint64) {
+func (t *transaction) detachFile(directory, file *Inode, entry *Entry) {
+	if entry.createdAfter < t.snapshots.latest {
+		t.preserveEntry(directory.ID, *entry, file)
+	}
+	cookie := entry.Cookie
 	directory.entryCount--
 	file.NameRemovalCount++
 	if file.Type == TypeDirectory {
@@ -180,7 +180,7 @@ func (t *transaction) writeDirectory(r *resolution, now int64) ChangeInfo {
 // becomes an orphan and any other file is deleted.
 func (t *transaction) decrementLinkCount(file *Inode, directory object.FileID, now int64) (orphan object.FileID, err error) {
 	switch {
-	case file.entryCount > 0:
+	case file.entryCount > 0, file.Type == TypeDirectory && t.snapshots.hasTree(file.ID):
 		return 0, syscall.ENOTEMPTY
 	case file.Type == TypeDirectory, file.Type != TypeRegular && file.LinkCount == 1:
 		return 0, t.deleteInode(file)

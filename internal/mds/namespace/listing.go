@@ -44,24 +44,38 @@ func (n *Namespace) ReadDirectory(
 		return nil, false, syscall.EINVAL
 	}
 	limit = min(limit, MaxPageLength)
-	firstHash, _ := splitCookie(max(cookie, firstCookie))
-	var current bucket
-	var decodeError error
-	err = n.leader.Scan(makeBucketKey(directory, firstHash), makeFileKey(bucketTable, directory+1),
-		func(key, value []byte) bool {
-			current = bucket{nameHash: binary.BigEndian.Uint64(key[fileKeyLength:])}
-			decodeError = decodeRecord(key, value, &current)
-			for _, entry := range current.entries {
-				if entry.Cookie > cookie {
-					entries = append(entries, entry)
-				}
-			}
-			return decodeError == nil && len(entries) <= limit
+	first := max(cookie+1, firstCookie)
+	if IsInSnapshot(directory) {
+		entries, err = n.readSnapshotEntries(directory, first, limit)
+	} else {
+		err = n.scanEntries(directory, first, lastCookie, func(entry Entry) bool {
+			entries = append(entries, entry)
+			return len(entries) <= limit
 		})
-	if err := cmp.Or(err, decodeError); err != nil {
+	}
+	if err != nil {
 		return nil, false, err
 	}
 	return entries[:min(len(entries), limit)], len(entries) <= limit, nil
+}
+
+// scanEntries visits the entries of directory with the cookies from first to last, in order, until visit returns false.
+func (n *Namespace) scanEntries(directory object.FileID, first, last uint64, visit func(Entry) bool) error {
+	firstHash, _ := splitCookie(first)
+	lastHash, _ := splitCookie(last)
+	var current bucket
+	var decodeError error
+	err := n.leader.Scan(makeBucketKey(directory, firstHash), makeBucketKey(directory, lastHash+1), func(key, value []byte) bool {
+		current = bucket{nameHash: binary.BigEndian.Uint64(key[fileKeyLength:])}
+		decodeError = decodeRecord(key, value, &current)
+		for _, entry := range current.entries {
+			if first <= entry.Cookie && entry.Cookie <= last && !visit(entry) {
+				return false
+			}
+		}
+		return decodeError == nil
+	})
+	return cmp.Or(err, decodeError)
 }
 
 // ReadDirectoryInodes is ReadDirectory with attributes, which also needs search permission. It adds
@@ -130,7 +144,7 @@ func (n *Namespace) peekInode(id object.FileID) (inode Inode, found bool, err er
 	if inode, found = n.cache.copyIdleInode(id, false); found {
 		return inode, true, nil
 	}
-	if !n.cache.hasNode(id) {
+	if !n.cache.hasNode(id) && !IsInSnapshot(id) {
 		var stored Inode
 		found, err = n.readInode(id, &stored)
 		return stored, found, err

@@ -104,6 +104,9 @@ func (t *transaction) validateResolution(caller Credentials, r *resolution) (isV
 	if err := caller.checkDirectory(r.directory, PermissionExecute); err != nil {
 		return false, err
 	}
+	if t.isSnapshotDirectory(r.Location) {
+		return false, syscall.EROFS
+	}
 	if !t.namespace.buckets.isCurrent(r.bucket) {
 		return false, nil
 	}

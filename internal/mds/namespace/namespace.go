@@ -81,6 +81,9 @@ type Namespace struct {
 	trash        trashTable
 	renames      renameLog
 	invalidate   atomic.Pointer[InvalidateFunc]
+	snapshots    atomic.Pointer[snapshotTable]
+	// deferredOrphans has the keys that TakeDeferredOrphans returns.
+	deferredOrphans sync.Map
 	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the
 	// ancestors that the holder reads cannot change.
 	directoryMoveMutex sync.Mutex
@@ -123,7 +126,7 @@ func New(leader *metastore.Leader, config Config) (*Namespace, error) {
 	capacity := cmp.Or(config.CacheCapacity, defaultCacheCapacity)
 	n.cache.initialize(capacity)
 	n.names.Store(newNameFilter(capacity * filterWordsPerInode))
-	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.quotas.load(leader), n.loadTrash()); err != nil {
+	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.quotas.load(leader), n.loadTrash(), n.loadSnapshots()); err != nil {
 		return nil, err
 	}
 	if n.fileCounter, err = leader.LoadCounter([]byte(fileCountKey)); err != nil {
@@ -168,6 +171,9 @@ func (n *Namespace) GetFileCount() uint64 { return uint64(n.fileCounter.GetValue
 
 // GetInode returns the inode id.
 func (n *Namespace) GetInode(id object.FileID) (Inode, error) {
+	if IsInSnapshot(id) {
+		return n.getSnapshotInode(id)
+	}
 	if directory := n.cache.findSharedDirectory(id); directory != nil {
 		return *directory, nil
 	}

@@ -34,12 +34,15 @@ func (n *Namespace) ResolvePath(filePath string) (Inode, error) {
 	return inode, err
 }
 
-// FindPath returns one absolute path of inode id, or ENOENT for an orphan. If the file is being
+// FindPath returns one absolute path of inode id, or ENOENT for an orphan. That of a content file is in a snapshot. If the file is being
 // renamed, the path can be out of date or the error EAGAIN.
 func (n *Namespace) FindPath(id object.FileID) (string, error) {
 	// The lock prevents a cycle in the chain of parents as this walk sees it.
 	n.directoryMoveMutex.Lock()
 	defer n.directoryMoveMutex.Unlock()
+	if inode, err := n.GetInode(id); err == nil && inode.IsSnapshotContent() {
+		return n.findHeldPath(inode.history.contentOwner, inode.history.formerHolders)
+	}
 	return n.buildPath(id)
 }
 

@@ -9,8 +9,10 @@ import (
 )
 
 // RaiseChangeAttributes makes the Change of every inode at least minimum. Clients ignore attributes with a
-// lower Change than they have seen, so a restore must not take it back.
+// lower Change than they have seen, so a restore must not take it back. No other call may run meanwhile.
 func (n *Namespace) RaiseChangeAttributes(ctx context.Context, minimum uint64) error {
+	// The snapshots may see the higher values too, and would otherwise get a history record of every inode.
+	defer n.snapshots.Store(n.snapshots.Swap(new(snapshotTable)))
 	const pageLength = 16384
 	for next := object.FileID(0); ; {
 		var ids []object.FileID

@@ -21,6 +21,9 @@ func (n *Namespace) ResolveDirectory(path string) (object.FileID, error) {
 // IsInSubtree reports whether inode id is the directory root or has a name below it. An orphan counts
 // as an entry of the directory of its last name. It returns EAGAIN if the file's names keep changing.
 func (n *Namespace) IsInSubtree(id, root object.FileID) (bool, error) {
+	if IsInSnapshot(id) {
+		return n.isSnapshotInSubtree(id, root)
+	}
 	inode, err := n.GetInode(id)
 	if err != nil {
 		return false, err

@@ -22,6 +22,8 @@ type transaction struct {
 	members        []member
 	batch          *metastore.Batch
 	fileCountDelta int64
+	// snapshots are those that precede the transaction.
+	snapshots *snapshotTable
 	// createdQuota becomes visible together with the charge of its directory.
 	createdQuota *quota
 	// admittingQuota is the quota whose admissionMutex the transaction holds, or nil.
@@ -52,6 +54,9 @@ func (n *Namespace) beginTransaction(newID object.FileID, ids ...object.FileID) 
 	var idBuffer [maxLockedInodes + 1]object.FileID
 	lockOrder := append(append(idBuffer[:0], newID), ids...)
 	slices.Sort(lockOrder)
+	if IsInSnapshot(lockOrder[len(lockOrder)-1]) {
+		return nil, syscall.EROFS
+	}
 
 	t := transactionPool.Get().(*transaction)
 	t.namespace, t.members, t.batch, t.fileCountDelta = n, t.memberBuffer[:0], &t.ownBatch, 0
@@ -76,6 +81,7 @@ func (n *Namespace) beginTransaction(newID object.FileID, ids ...object.FileID) 
 		n.cache.lockNode(m.node)
 		m.inode, m.exists = m.node.inode, m.node.exists
 	}
+	t.snapshots = n.snapshots.Load()
 	return t, nil
 }
 
@@ -154,6 +160,7 @@ func (t *transaction) markChanged(inode *Inode) ChangeInfo {
 func (t *transaction) insertInode(inode Inode) *Inode {
 	m := t.getMember(inode.ID)
 	m.inode, m.exists = inode, true
+	m.inode.history = t.snapshots.newInodeHistory
 	t.markChanged(&m.inode)
 	t.fileCountDelta++
 	return &m.inode
@@ -190,6 +197,7 @@ func (t *transaction) setRecord(key []byte, record xdr.Value) {
 
 // commit calls hook with file, submits the batch and publishes the changed inodes.
 func (t *transaction) commit(hook BatchHook, file object.FileID) {
+	t.preserveInodes()
 	t.invalidateSubjects()
 	t.removeDeletedRetentions()
 	if t.chargeQuotas() {

@@ -39,16 +39,13 @@ type TrashEntry struct {
 	// Ancestors has the directories of Path at the deletion, from the parent upwards. It is empty in an entry of an earlier release.
 	Ancestors []TrashAncestor
 
-	symlinkTarget string
-	xattrs        []retainedXattr
-	retention     time.Duration
-	hasQuota      bool
-	quotaLimit    QuotaAmount
+	attachedRecords
+	retention  time.Duration
+	hasQuota   bool
+	quotaLimit QuotaAmount
 	// formerIDs has the IDs of a directory before its restores.
 	formerIDs []object.FileID
 }
-
-type retainedXattr struct{ name, value string }
 
 // trashRecord is the stored form of a TrashEntry, without its key.
 type trashRecord TrashEntry
@@ -71,11 +68,7 @@ func (r *trashRecord) CodeXDR(c *xdr.Codec) {
 }
 
 func (r *trashRecord) codeCapturedRecords(c *xdr.Codec) {
-	xdr.String(c, &r.symlinkTarget, MaxSymlinkLength)
-	xdr.SliceFunc(c, &r.xattrs, MaxXattrCount, func(c *xdr.Codec, xattr *retainedXattr) {
-		xdr.String(c, &xattr.name, MaxXattrNameLength)
-		xdr.String(c, &xattr.value, MaxXattrValueLength)
-	})
+	r.codeAttachedRecords(c)
 	xdr.Int64(c, &r.retention)
 	xdr.Bool(c, &r.hasQuota)
 	xdr.Uint64(c, &r.quotaLimit.Bytes)
@@ -140,7 +133,7 @@ func (t *transaction) addTrashEntry(destination trashDestination, r *resolution,
 }
 
 // captureRecords copies into entry the records that are deleted together with its inode.
-func (n *Namespace) captureRecords(entry *TrashEntry) error {
+func (n *Namespace) captureRecords(entry *TrashEntry) (err error) {
 	id := entry.Inode.ID
 	entry.retention = n.GetRetentions()[id]
 	if q := n.quotas.find(entry.Inode.quota.id); q != nil && q.record.Load().directory == id {
@@ -154,20 +147,8 @@ func (n *Namespace) captureRecords(entry *TrashEntry) error {
 		}
 		entry.formerIDs = origin.listIDs()
 	}
-	if entry.Inode.Type == TypeSymlink {
-		target, _, err := n.leader.Get(makeFileKey(symlinkTable, id))
-		if err != nil {
-			return err
-		}
-		entry.symlinkTarget = string(target)
-	}
-	if entry.Inode.xattrCount == 0 {
-		return nil
-	}
-	return n.leader.Scan(makeFileKey(xattrTable, id), makeFileKey(xattrTable, id+1), func(key, value []byte) bool {
-		entry.xattrs = append(entry.xattrs, retainedXattr{name: string(key[fileKeyLength:]), value: string(value)})
-		return true
-	})
+	entry.attachedRecords, err = n.readAttachedRecords(&entry.Inode)
+	return err
 }
 
 // GetTrashEntry returns ErrNotInTrash if there is no such entry.
@@ -246,11 +227,13 @@ func (n *Namespace) FilterTrash(ctx context.Context, isKept func(*TrashEntry) bo
 // IsOnlyInTrash reports whether the inode has no link, but can regain one.
 func (i *Inode) IsOnlyInTrash() bool { return i.LinkCount == 0 && i.trashCount > 0 }
 
-// isReferenced reports whether the inode has a link or can regain one. Once false, it stays false.
-func (i *Inode) isReferenced() bool { return i.LinkCount > 0 || i.trashCount > 0 }
+// isReferenced reports whether the inode has a link, can regain one, or is a content file. If it is false after RetainOrphan, it stays false.
+func (i *Inode) isReferenced() bool {
+	return i.LinkCount > 0 || i.trashCount > 0 || i.IsSnapshotContent()
+}
 
 // RetainOrphan precedes Destroy, for a file that had no link and no open. It reports whether the file
-// must stay, because it is in the trash or has been restored. A file in the trash stops counting in
+// must stay, because it is in the trash or a snapshot, or has been restored. A file in the trash stops counting in
 // its quota only now, because it could grow while it was open.
 func (n *Namespace) RetainOrphan(id object.FileID) (isRetained bool, err error) {
 	n.quotas.formerQuotaByOrphan.Delete(id)
@@ -264,5 +247,5 @@ func (n *Namespace) RetainOrphan(id object.FileID) (isRetained bool, err error) 
 		t.batch.Delete(makeFileKey(orphanTable, id))
 		t.commit(nil, id)
 	}
-	return inode.isReferenced(), nil
+	return inode.isReferenced() || t.retainDeletedContent(inode), nil
 }

@@ -139,11 +139,6 @@ func (t *transaction) recreateInode(entry *TrashEntry, id object.FileID, directo
 	} else {
 		t.setTrashOrigin(id, TrashOrigin{}, entry)
 	}
-	if inode.Type == TypeSymlink {
-		t.batch.Set(makeFileKey(symlinkTable, id), []byte(entry.symlinkTarget))
-	}
-	for _, xattr := range entry.xattrs {
-		t.batch.Set(makeXattrKey(id, xattr.name), []byte(xattr.value))
-	}
+	t.writeAttachedRecords(id, &entry.attachedRecords)
 	return t.insertInode(inode)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -47,7 +48,7 @@ func (v *View) IncludePendingChangeOf(id object.FileID) error {
 // GetInode returns the inode id.
 func (v *View) GetInode(id object.FileID) (Inode, error) {
 	inode, err := v.namespace.GetInode(id)
-	if !v.isDurable {
+	if v.isDurable = v.isDurable && !IsInSnapshot(id); !v.isDurable {
 		return inode, err
 	}
 	// The check follows the read, so it covers the change that the read saw.
@@ -87,6 +88,11 @@ func (v *View) Lookup(caller Credentials, directory object.FileID, name string) 
 		previousID := r.fileID
 		if _, err := v.getDirectory(caller, directory, PermissionExecute); err != nil {
 			return Inode{}, err
+		}
+		// The deletion of a tree's last snapshot may be pending too.
+		v.isDurable = v.isDurable && name != coherence.SnapshotDirectoryName
+		if v.namespace.isSnapshotLookup(r.Location) {
+			return v.namespace.lookUpInSnapshot(r.Location)
 		}
 		if err := v.namespace.resolveLocation(&r); err != nil {
 			return Inode{}, err

@@ -59,11 +59,20 @@ func (n *Namespace) GetXattr(caller Credentials, id object.FileID, name string) 
 		return nil, err
 	}
 	if inode.xattrCount > 0 {
-		if value, found, err := n.leader.Get(makeXattrKey(id, name)); err != nil || found {
+		if value, found, err := n.readXattr(id, name); err != nil || found {
 			return value, err
 		}
 	}
 	return nil, syscall.ENODATA
+}
+
+func (n *Namespace) readXattr(id object.FileID, name string) (value []byte, found bool, err error) {
+	if !IsInSnapshot(id) {
+		return n.leader.Get(makeXattrKey(id, name))
+	}
+	records, err := n.readSnapshotRecords(id)
+	value, found = records.findXattr(name)
+	return value, found, err
 }
 
 // ListXattrs returns the names of the extended attributes of inode id in ascending order. As on
@@ -72,6 +81,10 @@ func (n *Namespace) ListXattrs(id object.FileID) (names []string, err error) {
 	inode, err := n.GetInode(id)
 	if err != nil || inode.xattrCount == 0 {
 		return nil, err
+	}
+	if IsInSnapshot(id) {
+		records, err := n.readSnapshotRecords(id)
+		return records.listXattrNames(), err
 	}
 	err = scanFileKeys(n.leader, xattrTable, id, func(name []byte) bool {
 		names = append(names, string(name))

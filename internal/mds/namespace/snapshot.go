@@ -1,0 +1,197 @@
+package namespace
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// A snapshot is one record, and copies nothing. The first later change of an inode, of a directory entry or of a
+// file's content stores what it replaces as a history record. A snapshot reads those records, and the live
+// ones for all that has not changed. See journal/snapshots.md.
+
+// MaxSnapshotCount limits the snapshots of a cluster. A new leader reads all their records.
+const MaxSnapshotCount = 1 << 14
+
+// ErrInvalidSnapshot means that a snapshot cannot be created as requested.
+var ErrInvalidSnapshot = errors.New("cannot create the snapshot")
+
+// SnapshotID orders the snapshots of all trees. As a point in time, it stands for any time after that snapshot
+// and before the next one, and 0 precedes all snapshots.
+type SnapshotID uint64
+
+// SnapshotState is the stage of a snapshot's life. It only increases.
+type SnapshotState uint32
+
+const (
+	// SnapshotCreating has its names, but not yet the content of the files that are being written. No client sees it.
+	SnapshotCreating SnapshotState = iota
+	// SnapshotReady is readable, and never changes.
+	SnapshotReady
+	// SnapshotDeleting holds nothing, but history records are still indexed under it.
+	SnapshotDeleting
+)
+
+// Snapshot describes a snapshot of the tree at Directory.
+type Snapshot struct {
+	ID        SnapshotID
+	Directory object.FileID
+	Name      string
+	State     SnapshotState
+	// CreationTime is in nanoseconds since the Unix epoch.
+	CreationTime int64
+	// RequestID identifies the operator's call, so that its repetition succeeds. It is 0 for a snapshot of a schedule.
+	RequestID uint64
+
+	// idRange has the IDs under which clients see the files of the snapshot.
+	idRange versionIDRange
+}
+
+// CodeXDR implements xdr.Value.
+func (s *Snapshot) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &s.ID)
+	xdr.Uint64(c, &s.Directory)
+	xdr.String(c, &s.Name, MaxNameLength)
+	xdr.Uint32(c, &s.State)
+	xdr.Int64(c, &s.CreationTime)
+	xdr.Uint64(c, &s.RequestID)
+	xdr.Uint32(c, &s.idRange.firstChunk)
+	xdr.Uint32(c, &s.idRange.chunkCount)
+}
+
+func makeSnapshotKey(id SnapshotID) []byte {
+	return binary.BigEndian.AppendUint64([]byte(snapshotKeyPrefix), uint64(id))
+}
+
+// ListSnapshots returns the snapshots that have state, oldest first.
+func (n *Namespace) ListSnapshots(state SnapshotState) (snapshots []Snapshot) {
+	for _, snapshot := range n.snapshots.Load().all {
+		if snapshot.State == state {
+			snapshots = append(snapshots, *snapshot)
+		}
+	}
+	return snapshots
+}
+
+// ListTreeSnapshots returns the ready snapshots of the tree at directory, oldest first.
+func (n *Namespace) ListTreeSnapshots(directory object.FileID) (snapshots []Snapshot) {
+	for _, snapshot := range n.snapshots.Load().listReady(directory) {
+		snapshots = append(snapshots, *snapshot)
+	}
+	return snapshots
+}
+
+// BeginSnapshot fixes the names and attributes of a tree in a new snapshot with the Directory, Name and RequestID
+// of request. The caller must not begin another one before it has called FinishSnapshot or DeleteSnapshot.
+func (n *Namespace) BeginSnapshot(request Snapshot) (Snapshot, error) {
+	if err := CheckName(request.Name); err != nil {
+		return Snapshot{}, fmt.Errorf(`%w: name %q, expected 1 to %d bytes without "/", and neither "." nor ".."`, ErrInvalidSnapshot, request.Name, MaxNameLength)
+	}
+	if IsInSnapshot(request.Directory) {
+		return Snapshot{}, fmt.Errorf("%w: the directory is part of a snapshot", ErrInvalidSnapshot)
+	}
+	chunks, err := n.extendLiveChunks(n.snapshots.Load().idSpace.liveChunks)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	if err := n.publishNewSnapshot(&request, chunks); err != nil {
+		return Snapshot{}, err
+	}
+	// A transaction that has not seen the snapshot precedes it, and its result is part of it.
+	n.cache.awaitTransactions()
+	return request, nil
+}
+
+func (n *Namespace) publishNewSnapshot(snapshot *Snapshot, liveChunks []uint32) error {
+	// A change that has seen the snapshot reads its ancestors without their locks, so no earlier move may be in progress.
+	n.directoryMoveMutex.Lock()
+	defer n.directoryMoveMutex.Unlock()
+	t, directory, err := n.lockInode(snapshot.Directory)
+	if err != nil {
+		return err
+	}
+	defer t.release()
+	if err := t.checkNewSnapshot(directory, snapshot.Name); err != nil {
+		return err
+	}
+	snapshot.ID, snapshot.State, snapshot.CreationTime = SnapshotID(n.leader.AllocateID()), SnapshotCreating, n.Now()
+	idSpace := t.snapshots.idSpace
+	idSpace.liveChunks = liveChunks
+	if snapshot.idRange, err = idSpace.allocateRange(t.snapshots.byIDRange); err != nil {
+		return err
+	}
+	t.setRecord([]byte(versionIDSpaceKey), &idSpace)
+	t.setRecord(makeSnapshotKey(snapshot.ID), snapshot)
+	t.commit(nil, directory.ID)
+	n.snapshots.Store(newSnapshotTable(t.snapshots.replaceSnapshot(snapshot.ID, new(*snapshot)), idSpace, n.leader.AllocateID()))
+	return nil
+}
+
+func (t *transaction) checkSnapshotRoot(directory *Inode) error {
+	if directory.Type != TypeDirectory {
+		return syscall.ENOTDIR
+	}
+	reserved := bucket{nameHash: t.namespace.hashName(coherence.SnapshotDirectoryName)}
+	if _, err := readRecord(t.namespace.leader, makeBucketKey(directory.ID, reserved.nameHash), &reserved); err != nil {
+		return err
+	}
+	if reserved.findFile(coherence.SnapshotDirectoryName) != 0 {
+		return fmt.Errorf("%w: the directory has an entry %q; rename it", ErrInvalidSnapshot, coherence.SnapshotDirectoryName)
+	}
+	return nil
+}
+
+func (t *transaction) checkNewSnapshot(directory *Inode, name string) error {
+	switch {
+	case findSnapshotByName(t.snapshots.byDirectory[directory.ID], name) != nil:
+		return fmt.Errorf("%w: the directory already has a snapshot %q", ErrInvalidSnapshot, name)
+	case len(t.snapshots.all) >= MaxSnapshotCount:
+		return fmt.Errorf("%w: the cluster has reached its limit of %d snapshots", ErrInvalidSnapshot, MaxSnapshotCount)
+	}
+	return t.checkSnapshotRoot(directory)
+}
+
+// FinishSnapshot makes a snapshot of BeginSnapshot readable.
+func (n *Namespace) FinishSnapshot(id SnapshotID) error { return n.advanceSnapshot(id, SnapshotReady) }
+
+// DeleteSnapshot makes snapshot id unreadable, if it exists. CollectSnapshot then frees what only it has held.
+func (n *Namespace) DeleteSnapshot(id SnapshotID) error {
+	return n.advanceSnapshot(id, SnapshotDeleting)
+}
+
+func (n *Namespace) advanceSnapshot(id SnapshotID, state SnapshotState) error {
+	n.directoryMoveMutex.Lock()
+	defer n.directoryMoveMutex.Unlock()
+	current := n.snapshots.Load().findByID(id)
+	if current == nil || current.State >= state {
+		return nil
+	}
+	t, directory, err := n.lockInode(current.Directory)
+	if err != nil {
+		return err
+	}
+	defer t.release()
+	advanced := *current
+	advanced.State = state
+	t.setRecord(makeSnapshotKey(id), &advanced)
+	// Linux drops a negative entry for the snapshot directory only after a change of its parent.
+	t.markChanged(directory)
+	listing := getSnapshotDirectoryID(directory.ID)
+	t.changedSubjects = append(t.changedSubjects,
+		coherence.NewEntrySubject(directory.ID, coherence.SnapshotDirectoryName), coherence.NewEntrySubject(listing, current.Name),
+		coherence.NewAttributesSubject(listing), coherence.NewBoundarySubject(listing))
+	t.commit(nil, directory.ID)
+	// Readers of the snapshot directory wait for the lock of its parent.
+	n.snapshots.Store(newSnapshotTable(t.snapshots.replaceSnapshot(id, &advanced), t.snapshots.idSpace, n.leader.AllocateID()))
+	return nil
+}
+
+// isSnapshotDirectory reports whether location is the reserved name in a tree that has snapshots.
+func (t *transaction) isSnapshotDirectory(location Location) bool {
+	return location.Name == coherence.SnapshotDirectoryName && t.snapshots.hasTree(location.Directory)
+}

@@ -1,0 +1,236 @@
+package namespace
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// Difference is a path whose file differs between two snapshots of a tree.
+type Difference struct {
+	// Path starts with "/", which stands for the root of the tree. It is empty for that root.
+	Path string
+	// Old and New have live IDs. The ID is 0 if that snapshot lacks Path.
+	Old, New Inode
+	// OldPaths has the names of the regular file New in the old snapshot, if it had the same content there.
+	OldPaths []string
+	// HasOnlyNewTimes means that Old and New are one directory, of which only the entries and the times differ.
+	HasOnlyNewTimes bool
+}
+
+// DiffRequest selects two ready snapshots of one tree, in any order. Old may be 0, which stands for no tree at all.
+type DiffRequest struct {
+	Old, New SnapshotID
+	// HaveSameContent reports whether the mirrors of two files are known to be equal.
+	HaveSameContent func(first, second object.FileID) bool
+	// Visit receives each directory before its entries, and the entries in the order of their names.
+	Visit func(*Difference) error
+}
+
+// differ descends only into the directories above an inode that has a history record between its snapshots.
+type differ struct {
+	DiffRequest
+	ctx       context.Context
+	namespace *Namespace
+	// readers has the old and the new snapshot.
+	readers [2]snapshotReader
+	// namesByPath has the entries of each directory of the new snapshot that are, or lead to, a changed inode.
+	namesByPath map[string]map[string]bool
+}
+
+// DiffSnapshots visits every Difference. Its time depends on the changes and on the size of the
+// changed directories, not on that of the tree. It returns ESTALE if a snapshot is deleted meanwhile.
+func (n *Namespace) DiffSnapshots(ctx context.Context, request DiffRequest) (err error) {
+	table := n.snapshots.Load()
+	d := differ{DiffRequest: request, ctx: ctx, namespace: n, namesByPath: map[string]map[string]bool{}}
+	for index, id := range [...]SnapshotID{cmp.Or(request.Old, request.New), request.New} {
+		d.readers[index] = snapshotReader{namespace: n, table: table, snapshot: table.findByID(id)}
+		if snapshot := d.readers[index].snapshot; snapshot == nil || snapshot.State != SnapshotReady {
+			return syscall.ESTALE
+		}
+	}
+	roots := [2]object.FileID{d.readers[0].snapshot.Directory, d.readers[1].snapshot.Directory}
+	switch {
+	case roots[0] != roots[1]:
+		return syscall.EINVAL
+	case request.Old == 0:
+		roots[0] = 0
+	default:
+		err = d.markChangedPaths()
+	}
+	if err == nil {
+		err = d.compareFiles("", roots)
+	}
+	return cmp.Or(d.readers[0].checkExistence(), d.readers[1].checkExistence(), err)
+}
+
+func (d *differ) markChangedPaths() (err error) {
+	reader := d.readers[1]
+	var files []object.FileID
+	// The collection of a deleted snapshot moves index entries to an older one, so this order misses none.
+	for _, snapshot := range slices.Backward(selectSnapshots(reader.table.all, min(d.Old, d.New), max(d.Old, d.New)-1)) {
+		for _, table := range [...]byte{inodeVersionTable, contentTable} {
+			if snapshot.Directory != reader.snapshot.Directory {
+				break
+			}
+			if files, err = d.namespace.listIndexedFiles(snapshot.ID, table, files); err != nil {
+				return err
+			}
+		}
+	}
+	slices.Sort(files)
+	for _, file := range slices.Compact(files) {
+		paths, err := reader.listPaths(file)
+		if err := cmp.Or(err, d.ctx.Err()); err != nil {
+			return err
+		}
+		for _, filePath := range paths {
+			d.markPath(filePath)
+		}
+	}
+	return nil
+}
+
+func (d *differ) markPath(filePath string) {
+	for filePath != "" {
+		directoryPath, name := path.Split(filePath)
+		filePath = strings.TrimSuffix(directoryPath, "/")
+		if names := d.namesByPath[filePath]; names != nil {
+			names[name] = true
+			return
+		}
+		d.namesByPath[filePath] = map[string]bool{name: true}
+	}
+}
+
+// compareFiles takes the file at filePath in each snapshot, or 0.
+func (d *differ) compareFiles(filePath string, files [2]object.FileID) (err error) {
+	difference := Difference{Path: filePath}
+	var directories [2]object.FileID
+	for index, inode := range [...]*Inode{&difference.Old, &difference.New} {
+		if files[index] == 0 {
+			continue
+		}
+		if *inode, err = d.readers[index].readInode(files[index]); err != nil {
+			return err
+		}
+		if inode.Type == TypeDirectory {
+			directories[index] = inode.ID
+		}
+	}
+	if err := cmp.Or(d.ctx.Err(), d.reportDifference(&difference)); err != nil || directories == [2]object.FileID{} {
+		return err
+	}
+	filesByName := map[string][2]object.FileID{}
+	if directories[0] != directories[1] || difference.Old.Change != difference.New.Change {
+		if err := d.collectChangedEntries(directories, filesByName); err != nil {
+			return err
+		}
+	}
+	for name := range d.namesByPath[filePath] {
+		if _, isChanged := filesByName[name]; !isChanged {
+			entry, err := d.readers[1].lookUpEntry(Location{directories[1], name})
+			if err != nil {
+				return err
+			}
+			filesByName[name] = [2]object.FileID{entry.ID, entry.ID}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(filesByName)) {
+		if err := d.compareFiles(filePath+"/"+name, filesByName[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collectChangedEntries adds to filesByName the entries of directories, except those that both snapshots share.
+func (d *differ) collectChangedEntries(directories [2]object.FileID, filesByName map[string][2]object.FileID) error {
+	for _, directory := range slices.Compact(slices.Clone(directories[:])) {
+		if directory == 0 {
+			continue
+		}
+		addEntry := func(entry Entry, isHeldBy func(*Snapshot) bool) bool {
+			isOld := directory == directories[0] && isHeldBy(d.readers[0].snapshot)
+			isNew := directory == directories[1] && isHeldBy(d.readers[1].snapshot)
+			if isOld && !isNew {
+				filesByName[entry.Name] = [2]object.FileID{entry.ID, filesByName[entry.Name][1]}
+			} else if isNew && !isOld {
+				filesByName[entry.Name] = [2]object.FileID{filesByName[entry.Name][0], entry.ID}
+			}
+			return true
+		}
+		err := cmp.Or(
+			d.namespace.scanEntries(directory, firstCookie, lastCookie, func(entry Entry) bool {
+				return addEntry(entry, func(snapshot *Snapshot) bool { return entry.createdAfter < snapshot.ID })
+			}),
+			d.namespace.scanRemovedEntries(directory, firstCookie, lastCookie, func(removed *removedEntry) bool {
+				return addEntry(removed.Entry, removed.holders.hasSnapshot)
+			}))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reportDifference completes difference and visits it, unless its two files are equal apart from their atimes.
+func (d *differ) reportDifference(difference *Difference) (err error) {
+	before, after := &difference.Old, &difference.New
+	isEqual := before.ID == after.ID && before.Size == after.Size && before.ModifyTime == after.ModifyTime &&
+		before.ChangeTime == after.ChangeTime && before.hasSamePermissions(after)
+	if after.Type == TypeRegular && d.Old != 0 {
+		hasSameContent, err := d.hasSameContent(after)
+		if isEqual = isEqual && hasSameContent; err == nil && hasSameContent && !isEqual {
+			difference.OldPaths, err = d.readers[0].listPaths(after.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if isEqual {
+		return nil
+	}
+	if after.Type == TypeDirectory && before.ID == after.ID && before.hasSamePermissions(after) {
+		oldRecords, oldErr := d.readers[0].readAttachedRecords(after.ID)
+		newRecords, newErr := d.readers[1].readAttachedRecords(after.ID)
+		if err := cmp.Or(oldErr, newErr); err != nil {
+			return err
+		}
+		difference.HasOnlyNewTimes = slices.Equal(oldRecords.xattrs, newRecords.xattrs)
+	}
+	return d.Visit(difference)
+}
+
+// hasSameContent reports whether the old snapshot has the content of file, which is a regular file of the new one.
+func (d *differ) hasSameContent(file *Inode) (bool, error) {
+	before, err := d.readers[0].readInode(file.ID)
+	if isAbsent(err) {
+		return false, nil
+	} else if err != nil || before.Size != file.Size {
+		return false, err
+	}
+	var contents [2]object.FileID
+	for index, reader := range d.readers {
+		if contents[index], err = reader.findContent(file.ID); err != nil || contents[index] == 0 {
+			return false, err
+		}
+	}
+	return contents[0] == contents[1] || d.HaveSameContent(contents[0], contents[1]) && d.isStillContent(file.ID, contents), nil
+}
+
+// isStillContent follows a comparison of contents, one of which may be a live file that has been cloned and written meanwhile.
+func (d *differ) isStillContent(file object.FileID, contents [2]object.FileID) bool {
+	for index, reader := range d.readers {
+		if content, err := reader.findContent(file); err != nil || content != contents[index] {
+			return false
+		}
+	}
+	return true
+}
