@@ -39,8 +39,8 @@ func startWithOldMajority(t *testing.T, restoreWitness func(c *cluster, name, im
 	c.applyToNodes(c.KillNode, "mds2", "ds2")
 	saved := generateFiles("file", 1, 5, kibibyte)
 	c.saveFiles(saved)
-	require.NoError(t, c.client.Close())
 	c.applyToNodes(c.KillNode, "mds0", "mds1", "ds0", "ds1")
+	c.client.Abort()
 	c.restoreDisk("mds1", metadataImage)
 	restoreWitness(c, "ds1", dataImage)
 	c.applyToNodes(c.StartNode, "ds1", "ds2", "mds1", "mds2")
@@ -51,6 +51,7 @@ func TestHostFromFileCopyDoesNotOutvoteCurrentMember(t *testing.T) {
 	c, saved := startWithOldMajority(t, (*cluster).restoreDisk)
 	require.NotEmpty(t, c.GetDiagnosticStatus().WaitReason)
 	c.startNodes("mds0", "ds0")
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "observer"))
 	c.client = c.NewClient(client.Options{})
 	c.requireIntact(saved)
 }
