@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -16,9 +17,18 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
-func newPushReceiver(cluster *clustertest.Cluster, handler fsclient.PushHandler) *client.Client {
+// pushHandler is an fsclient.KernelCache that takes only the changes. An error leaves one pending.
+type pushHandler func(context.Context, coherence.FileVersion) error
+
+func (h pushHandler) HandlePush(ctx context.Context, version coherence.FileVersion) bool {
+	return version.Kind == coherence.PushChange && h(ctx, version) != nil
+}
+
+func (pushHandler) ExtendLease(time.Duration) {}
+
+func newPushReceiver(cluster *clustertest.Cluster, handler pushHandler) *client.Client {
 	files := cluster.NewClient(client.Options{CachesDirectories: true})
-	(*fsclient.Client)(files).SetPushHandler(handler)
+	(*fsclient.Client)(files).SetKernelCache(handler)
 	return files
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/leasecache"
@@ -43,8 +42,7 @@ const maxCachedCallerCount = 32
 // Invariant: an answer equals one that the server could give now. The server invalidates a record
 // for this client's own changes as for any other's, so no request has to declare what it changes.
 type metadataCache struct {
-	client      *Client
-	pushHandler atomic.Pointer[PushHandler]
+	client *Client
 
 	// mutex may be taken under that of a fileState.
 	mutex sync.Mutex

@@ -2,46 +2,100 @@ package fsclient
 
 import (
 	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
-// PushHandler updates another cache of an open file, such as the kernel's, after another client's change. It passes
-// the version to File.ApplyPush. That client waits until the handler returns, or ctx ends. After an error, the push is repeated.
-type PushHandler func(context.Context, coherence.FileVersion) error
+// KernelCache is another cache of the client's open files, which its users read without a call of the client.
+type KernelCache interface {
+	// HandlePush updates it after another client's change, and passes the version to File.ApplyPush. That client waits
+	// until it returns or ctx ends. coherence.PushKind defines isPending.
+	HandlePush(ctx context.Context, version coherence.FileVersion) (isPending bool)
+	// ExtendLease tells that the server has accepted a renewal that was sent leaseAge ago. It must not call the client.
+	ExtendLease(leaseAge time.Duration)
+}
 
-// SetPushHandler makes all later opens ask for pushes. It requires Options.CachesDirectories.
-func (c *Client) SetPushHandler(handler PushHandler) { c.cache.pushHandler.Store(&handler) }
+type pushState struct {
+	kernel        atomic.Pointer[KernelCache]
+	recoveryCount atomic.Uint64
+}
 
-// receivesPushes accepts a nil receiver.
-func (m *metadataCache) receivesPushes() bool { return m != nil && m.pushHandler.Load() != nil }
+// SetKernelCache makes all later opens ask for pushes. It requires Options.CachesDirectories.
+func (c *Client) SetKernelCache(kernel KernelCache) { c.pushes.kernel.Store(&kernel) }
 
-// handlePushes answers CB_PUSH_VERSIONS.
-func (m *metadataCache) handlePushes(versions []coherence.FileVersion) error {
-	handler := m.pushHandler.Load()
-	if handler == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(m.client.lifetime, coherence.PushTimeout)
-	defer cancel()
-	// An announcement blocks its file's updates until the next callback, so it must follow those of this one.
-	for _, isAnnouncement := range []bool{false, true} {
-		var updates errgroup.Group
-		for _, version := range versions {
-			if version.AnnouncesTruncate == isAnnouncement {
-				updates.Go(func() error { return (*handler)(ctx, version) })
-			}
-		}
-		if err := updates.Wait(); err != nil {
-			return err
-		}
+// getKernelCache returns nil before SetKernelCache.
+func (c *Client) getKernelCache() KernelCache {
+	if kernel := c.pushes.kernel.Load(); kernel != nil {
+		return *kernel
 	}
 	return nil
 }
+
+// RenewLease asks for a call of KernelCache.ExtendLease. The server refuses it without an error while it repeats a failed push.
+func (c *Client) RenewLease(ctx context.Context) error {
+	return translateError(c.cache.renewLease(ctx))
+}
+
+// CountRecoveries returns the number of lost sessions. The server repeats a push only within one session.
+func (c *Client) CountRecoveries() uint64 { return c.pushes.recoveryCount.Load() }
+
+// handlePushes answers CB_PUSH_VERSIONS.
+func (c *Client) handlePushes(versions []coherence.FileVersion) coherence.PendingSet {
+	ctx, cancel := context.WithTimeout(c.lifetime, coherence.PushTimeout)
+	defer cancel()
+	var pending atomic.Uint64
+	kernel := c.getKernelCache()
+	// The other kinds refer to the changes, and so must follow them.
+	for _, isChange := range []bool{true, false} {
+		var updates sync.WaitGroup
+		for index, version := range versions {
+			switch {
+			case (version.Kind == coherence.PushChange) != isChange:
+			case version.Kind == coherence.PushReminder:
+				c.recordReminder(version)
+			case kernel != nil:
+				updates.Go(func() {
+					if kernel.HandlePush(ctx, version) {
+						pending.Or(1 << index)
+					}
+				})
+			}
+		}
+		updates.Wait()
+	}
+	return coherence.PendingSet(pending.Load())
+}
+
+func (c *Client) recordReminder(version coherence.FileVersion) {
+	for _, s := range c.files.list() {
+		if s.handle.getFileID() == version.File {
+			s.remindedChange.Store(max(s.remindedChange.Load(), version.Change))
+		}
+	}
+}
+
+// awaitPushes returns once the other hosts' kernels have this client's saved changes. The mutex must not be held.
+func (s *fileState) awaitPushes(ctx context.Context) error {
+	change := s.remindedChange.Load()
+	if change == 0 {
+		return nil
+	}
+	err := s.client.callAt(ctx, location{base: s.handle}, nfs4.Operation{Args: &nfs4.AwaitPushesArgs{Change: change}})
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		return err
+	}
+	s.remindedChange.CompareAndSwap(change, 0)
+	return nil
+}
+
+// SaveWrites is SyncContext without its wait for pending pushes. It is for a caller for which another host's push can wait.
+func (f *File) SaveWrites(ctx context.Context) error { return f.wrapError("sync", f.saveWrites(ctx)) }
 
 // ApplyPush makes GetKnownSize and GetRemoteChange at least as new as pushed. Only an unknown version needs a request.
 func (f *File) ApplyPush(ctx context.Context, pushed coherence.FileVersion) error {

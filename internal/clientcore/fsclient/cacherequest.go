@@ -188,6 +188,9 @@ func (r *cacheRequest) updateCache(compound *nfs4client.Compound) {
 	defer m.mutex.Unlock()
 	m.nextRenewalTime = time.Now().Add(renewalDelayAfterReply)
 	isWatched := m.records.ApplyRenewal(r.renewal, r.first.Invalidations)
+	if kernel := m.client.getKernelCache(); kernel != nil {
+		kernel.ExtendLease(m.records.GetLeaseAge(time.Now()))
+	}
 	fill := cacheFill{metadataCache: m, caller: r.caller, watchStart: r.first.Invalidations.End}
 	if compound.Status == nfs4.OK && m.records.ApplyRenewal(r.renewal, r.last.Invalidations) {
 		fill.isComplete = true

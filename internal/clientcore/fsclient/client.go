@@ -28,6 +28,7 @@ const (
 
 // Client is a connection to one cluster, with its own lease.
 type Client struct {
+	pushes pushState
 	// lifetime bounds all background work. Abort cancels it.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -83,11 +84,11 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		Logger:      options.Logger,
 	}
 	config.NotifyLock = c.notifyLock
+	config.HandlePushes = c.handlePushes
 	config.HasUnsavedWrites = c.unsavedMemory.IsInUse
 	if options.CachesDirectories {
 		c.cache = newMetadataCache(c)
 		config.InvalidateCache = c.cache.applyInvalidations
-		config.HandlePushes = c.cache.handlePushes
 		config.ExtendBatch = c.cache.extendBatch
 	}
 	c.session = nfs4client.NewSession(config)

@@ -252,6 +252,13 @@ func (f *File) Sync() error { return f.SyncContext(context.Background()) }
 func (f *File) SyncContext(ctx context.Context) error { return f.wrapError("sync", f.sync(ctx)) }
 
 func (f *File) sync(ctx context.Context) error {
+	if err := f.saveWrites(ctx); err != nil {
+		return err
+	}
+	return f.state.awaitPushes(ctx)
+}
+
+func (f *File) saveWrites(ctx context.Context) error {
 	s := f.state
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -282,7 +289,11 @@ func (f *File) CloseContext(ctx context.Context) error {
 	if !f.beginClose() {
 		return f.wrapError("close", fs.ErrClosed)
 	}
-	return f.wrapError("close", f.awaitClose(ctx))
+	err := f.awaitClose(ctx)
+	if err == nil && f.isWritable() {
+		err = f.state.awaitPushes(ctx)
+	}
+	return f.wrapError("close", err)
 }
 
 // CloseInBackground is Close without the wait. A failure to save is only logged.

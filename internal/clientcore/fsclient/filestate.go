@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -20,6 +21,8 @@ type fileState struct {
 	client *Client
 	handle Handle
 	putFH  nfs4.PutFHArgs
+	// remindedChange is that of the latest coherence.PushReminder, or 0 after awaitPushes.
+	remindedChange atomic.Uint64
 
 	mutex     sync.Mutex
 	waiters   waiterList

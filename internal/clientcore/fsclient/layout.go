@@ -35,9 +35,7 @@ type layout struct {
 	// stateID is the stateid of this grant. Writes under it are committed with no other.
 	stateID                nfs4.StateID
 	isWritable, isReadable bool
-	// needsStartOffset is nfs4.FlexFilesCommitStartOffset.
-	needsStartOffset bool
-	epochs           object.GrantEpochs
+	epochs                 object.GrantEpochs
 	// fileSize is the size of the file at the grant.
 	fileSize uint64
 	// sizeLimit is the length of the layout; see sizelimit.go.
@@ -90,7 +88,6 @@ func decodeLayout(result *nfs4.LayoutGetResult) (*layout, error) {
 		devices:    make([]nfs4.DeviceID, len(mirrors)),
 		mirrors:    make([]mirrorio.Mirror, len(mirrors)),
 	}
-	decoded.needsStartOffset = wire.FlexFiles.Flags&nfs4.FlexFilesCommitStartOffset != 0
 	for index, mirror := range mirrors {
 		decoded.devices[index] = mirror.DataServers[0].DeviceID
 		decoded.mirrors[index].Handle = mirror.DataServers[0].FileHandles[0]

@@ -261,7 +261,7 @@ func (c *Client) newOpenArgs(file *File, claim nfs4.ClaimType) nfs4.OpenArgs {
 	if file.flag&OpenForExecution != 0 {
 		args.ShareAccess |= nfs4.ShareAccessExecute
 	}
-	if c.cache.receivesPushes() {
+	if c.getKernelCache() != nil {
 		args.ShareAccess |= nfs4.ShareAccessPush
 	}
 	return args

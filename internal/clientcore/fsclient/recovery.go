@@ -22,6 +22,7 @@ func (h stateHolder) RecallLayout(handle nfs4.FileHandle, stateID nfs4.StateID) 
 }
 
 func (h stateHolder) BeginRecovery() {
+	h.client.pushes.recoveryCount.Add(1)
 	if callback := h.client.trace.RecoveryStarted; callback != nil {
 		callback()
 	}

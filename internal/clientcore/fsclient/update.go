@@ -183,10 +183,7 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 // appendCommit appends the operation that commits u.committed.
 func (u *fileUpdate) appendCommit(compound *nfs4client.Compound) {
 	held := u.state.layouts.write
-	u.commitBody = nfs4.CommitBody{Receipts: append(u.commitBody.Receipts[:0], u.receipts...), LastWrite: u.committed.LastWrite}
-	if held.needsStartOffset {
-		u.commitBody.StartOffset = u.committed.Start
-	}
+	u.commitBody = nfs4.CommitBody{Receipts: append(u.commitBody.Receipts[:0], u.receipts...), LastWrite: u.committed.LastWrite, StartOffset: u.committed.Start}
 	if u.committed.WriteTime < u.state.grantTime {
 		u.commitBody.SendTime = time.Now().UnixNano()
 	}

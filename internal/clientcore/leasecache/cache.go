@@ -46,18 +46,19 @@ func New[V any](maxSize int, onRemoval func(coherence.Subject, V)) *Cache[V] {
 	}
 }
 
-// getLeaseAge also compares the wall clock, because the monotonic clock stops while the host is suspended.
-func (c *Cache[V]) getLeaseAge(now time.Time) time.Duration {
+// GetLeaseAge returns the time since the latest answered renewal was sent.
+// It also compares the wall clock, because the monotonic clock stops while the host is suspended.
+func (c *Cache[V]) GetLeaseAge(now time.Time) time.Duration {
 	return max(now.Sub(c.leaseStart), now.Round(0).Sub(c.leaseStart))
 }
 
 // HasLease reports whether the values may answer a call that began before now.
-func (c *Cache[V]) HasLease(now time.Time) bool { return c.getLeaseAge(now) < usableLeaseDuration }
+func (c *Cache[V]) HasLease(now time.Time) bool { return c.GetLeaseAge(now) < usableLeaseDuration }
 
 // IsRenewalDue reports whether a client that uses the cache should renew its lease in advance.
 // That is early, because the kernel takes a record only while a third of the lease remains.
 func (c *Cache[V]) IsRenewalDue(now time.Time) bool {
-	return c.getLeaseAge(now) >= coherence.LeaseDuration/3
+	return c.GetLeaseAge(now) >= coherence.LeaseDuration/3
 }
 
 // HasUnacknowledged reports whether the server may still await the acknowledgment of an applied invalidation.

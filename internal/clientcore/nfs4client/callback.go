@@ -38,8 +38,10 @@ func (s *Session) serveCallback(_ context.Context, request *rpc.Request) {
 				result = new(s.config.InvalidateCache(args.Invalidations))
 			}
 		case *nfs4.CallbackPushVersionsArgs:
-			if s.config.HandlePushes != nil && s.config.HandlePushes(args.Versions) != nil {
-				status = nfs4.ErrDelay
+			if s.config.HandlePushes == nil {
+				status = nfs4.ErrNotSupp
+			} else {
+				result = new(s.config.HandlePushes(args.Versions))
 			}
 		case *nfs4.CallbackNotifyLockArgs:
 			if s.config.NotifyLock != nil {

@@ -37,7 +37,7 @@ type Config struct {
 	// InvalidateCache applies invalidations, and returns the position to acknowledge.
 	InvalidateCache func(coherence.Invalidations) coherence.Position
 	// HandlePushes applies new versions of open files. It may block.
-	HandlePushes func([]coherence.FileVersion) error
+	HandlePushes func([]coherence.FileVersion) coherence.PendingSet
 	// ExtendBatch may append batchExtensionOperations operations after those of submitted tasks, and
 	// those that the tasks have left of MaxTaskOperations. Its result, if not nil, receives the reply before the tasks.
 	ExtendBatch func(*Compound, []Task) (apply func(*Compound))

@@ -67,6 +67,8 @@ type Connection struct {
 	writeBacks     writeBackOrder
 	// sentByRequest holds the channel of each call of WatchReply.
 	sentByRequest sync.Map
+	// fenceByRequest holds the argument of each call of FenceReply.
+	fenceByRequest sync.Map
 	// markerByID holds a chan requestOrder for each call of AwaitWriteBacks.
 	markerByID   sync.Map
 	lastMarkerID atomic.Uint64

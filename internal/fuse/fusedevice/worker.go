@@ -139,13 +139,8 @@ func (w *worker) serveRequest(current request) {
 	if w.isRefusalOutdated(current) {
 		size = w.buildReply(current, body)
 	}
-	var errno syscall.Errno
-	// Control fails, like a write with ENOENT, if nobody waits for the reply any more.
-	_ = w.raw.Control(func(descriptor uintptr) {
-		errno = writeReply(descriptor, w.replyHeader[:], body[:size-replyHeaderSize])
-	})
-	if errno != 0 && errno != syscall.ENOENT {
-		w.logger.Printf("the kernel refused the reply to opcode %d: %v", current.getOpcode(), errno)
+	for w.sendReply(current, body[:size-replyHeaderSize]) {
+		size = w.buildReply(current, body)
 	}
 }
 

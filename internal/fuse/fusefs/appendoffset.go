@@ -70,13 +70,12 @@ func (fs *fileSystem) checkWriteMode(ctx context.Context, open *openFile, in *fu
 }
 
 // checkUntracedWrite takes a WRITE without O_APPEND that is not at the end of the file. It may be an RWF_APPEND that another
-// host's append has overtaken. Two patterns count as plain writes, because ordinary programs race in them: filling
-// a hole, and writing a file from its start after O_TRUNC, which has already discarded the other hosts' data.
+// host's append has overtaken. Filling a hole counts as a plain write, because ordinary programs race in that, and it overwrites no data.
 //
 // Most callers repeat a call after EINTR. Once the kernel has the new size, the offset of the repetition tells its mode.
 func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, offset uint64, length int) error {
 	sizes := open.node.pages.getSizes()
-	if !sizes.mayBeAppendOffset(offset) || open.isTruncating && offset == open.sequentialEnd.Load() {
+	if !sizes.mayBeAppendOffset(offset) {
 		return nil
 	}
 	replaced, err := open.file.ReadForWrite(ctx, offset, length)

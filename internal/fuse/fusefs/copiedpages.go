@@ -97,10 +97,5 @@ func (n *node) awaitLateDrop(ctx context.Context) error {
 	if dropped == nil || isClosed(*dropped) {
 		return nil
 	}
-	select {
-	case <-*dropped:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return awaitClose(ctx, *dropped)
 }

@@ -19,6 +19,8 @@ type loweringReply struct {
 	size uint64
 	// watchedReply is nil for a result of mergeFinishedReplies.
 	*watchedReply
+	// isOvertaken means that a raise has stopped waiting for it. pageContents.mutex guards it.
+	isOvertaken bool
 }
 
 // recordReply precedes a reply with the attributes of n.
@@ -67,22 +69,35 @@ func (p *pageContents) replaceLoweringReplies(removed []*loweringReply, added ..
 	p.loweringReplies = append(slices.DeleteFunc(p.loweringReplies, func(reply *loweringReply) bool { return slices.Contains(removed, reply) }), added...)
 }
 
+// overtakeLoweringReplies precedes a raise that cannot wait for them, because the holder of their page may be waiting for the
+// raise. A fill of the bytes that they can still zero fails instead; see awaitLoweringReplies.
+func (p *pageContents) overtakeLoweringReplies() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, reply := range p.loweringReplies {
+		reply.isOvertaken = true
+	}
+}
+
 // announceAfterLoweringReplies also waits for the readers that can hold a page from before the end of those replies.
-// The timeout ends only the wait for a sleeping thread, because the holder of its page can be waiting for the caller.
 func (fs *fileSystem) announceAfterLoweringReplies(n *node, observation sizeBounds) {
 	deadline := time.Now().Add(inodeLockTimeout)
-	isPending := func(reply *loweringReply) bool {
-		return reply.mayZeroPage() && (time.Now().Before(deadline) || reply.readProgress().state == "R")
-	}
 	for isExpired := false; ; isExpired = time.Now().After(deadline) {
 		replies := n.pages.tryAnnounceSize(observation, isExpired)
 		if len(replies) == 0 {
 			return
 		}
 		fs.connection.ReleaseReader()
-		pollUntilFinished(slices.Clone(replies), isPending)
+		var finished []*loweringReply
+		pollUntilFinished(replies, func(reply *loweringReply) bool {
+			if !reply.mayZeroPage() {
+				finished = append(finished, reply)
+				return false
+			}
+			return time.Now().Before(deadline) || reply.readProgress().state == "R"
+		})
 		n.readerThreads.awaitRunnableThreads()
-		n.pages.replaceLoweringReplies(replies)
+		n.pages.replaceLoweringReplies(finished)
 	}
 }
 
@@ -97,14 +112,16 @@ func pollUntilFinished[T any](items []T, isPending func(T) bool) {
 }
 
 // tryAnnounceSize returns the replies below observation.observed that prevent the announcement. After a shrink, it does nothing.
-func (p *pageContents) tryAnnounceSize(observation sizeBounds, ignoresReplies bool) (blocking []*loweringReply) {
+func (p *pageContents) tryAnnounceSize(observation sizeBounds, overtakesReplies bool) (blocking []*loweringReply) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.sizes.shrinkCount != observation.shrinkCount {
 		return nil
 	}
 	for _, reply := range p.loweringReplies {
-		if reply.size < observation.observed && !ignoresReplies {
+		if reply.size < observation.observed && overtakesReplies {
+			reply.isOvertaken = true
+		} else if reply.size < observation.observed {
 			blocking = append(blocking, reply)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/cacheguard"
 )
 
 var pageSize = uint64(os.Getpagesize())
@@ -26,6 +28,9 @@ func newOpenRange(start uint64) byteRange { return byteRange{start, math.MaxInt6
 type pageContents struct {
 	mutex sync.Mutex
 	sizes sizeBounds
+	// guarded is set by updateGuard. revocationCount counts the calls of revokeFile.
+	guarded         *cacheguard.File
+	revocationCount uint64
 	// forced is nil unless the kernel may still apply that reply.
 	forced *forcedSize
 	// writeRaise belongs to the latest WRITE, and notifiedRaises to the notifications in progress.

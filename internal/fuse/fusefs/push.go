@@ -1,8 +1,12 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,10 +15,14 @@ import (
 )
 
 // splice, sendfile, copy_file_range, mappings and the offset of an append use the kernel's size and pages without a request.
-// The server therefore pushes each change of an open file, and confirms it to its writer only after handlePush.
+// The server therefore pushes each change of an open file, and confirms it to its writer only after HandlePush.
 
-// writeCheckInterval is how often a push that waits checks for unsaved writes of its file.
-const writeCheckInterval = time.Millisecond
+const (
+	// writeCheckInterval is how often a push that waits checks for a local change of its file.
+	writeCheckInterval = time.Millisecond
+	// fetchTimeout is the time after which a push without attributes revokes its file. Their GETATTR can be waiting for the push.
+	fetchTimeout = 20 * time.Millisecond
+)
 
 // pushHistory shows an open in progress whether it has missed a push. The zero value is ready for use.
 type pushHistory struct {
@@ -34,114 +42,164 @@ func (h *pushHistory) recordPush(nodeID uint64) {
 	}
 }
 
-// pushStep is a part of handlePush. A local change of the file can hold a lock of the kernel and wait for the other
-// host, which waits for the push. A step that may be behind such a change therefore continues in the background.
-type pushStep struct {
-	run         func(context.Context, *node) error
-	mayDeadlock func(inodeActivity) bool
+// pendingPushes holds the pushes of a file that a transfer or a mapping can still miss. The zero value is ready for use.
+type pendingPushes struct {
+	mutex        sync.Mutex
+	latestChange uint64
+	// previousChanges holds, for each such push, the change that it follows.
+	previousChanges []uint64
+	// isStalled means that a push has outlasted the lease, as behind a fill during an outage. It applies the later ones too.
+	isStalled atomic.Bool
 }
 
-func isWritingBack(activity inodeActivity) bool { return activity.writeBackCount > 0 }
-
-func isChanging(activity inodeActivity) bool {
-	return isWritingBack(activity) || activity.holder != unknownHolder && activity.holder != childHolder
+// addPush returns an idempotent function that removes the push.
+func (p *pendingPushes) addPush(change uint64) (remove func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previous := p.latestChange
+	p.previousChanges, p.latestChange = append(p.previousChanges, previous), max(previous, change)
+	return sync.OnceFunc(func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		index := slices.Index(p.previousChanges, previous)
+		p.previousChanges = slices.Delete(p.previousChanges, index, index+1)
+	})
 }
 
-// handlePush is an fsclient.PushHandler.
-func (fs *fileSystem) handlePush(ctx context.Context, version coherence.FileVersion) error {
-	// The record precedes the search, so each open is found here or finds the record.
-	fs.pushes.recordPush(uint64(version.File))
-	n := fs.nodes.get(uint64(version.File))
-	if n == nil {
-		return nil
+func (p *pendingPushes) isPending(change uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.previousChanges) > 0 && p.previousChanges[0] < change
+}
+
+// HandlePush implements fsclient.KernelCache.
+func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVersion) (isPending bool) {
+	if version.Kind == coherence.PushChange {
+		// The record precedes the search, so each open is found here or finds the record.
+		fs.pushes.recordPush(uint64(version.File))
 	}
+	n := fs.nodes.get(uint64(version.File))
+	switch {
+	case n == nil:
+		return false
+	case version.Kind == coherence.PushAnnouncement:
+		return fs.handleAnnouncement(n, version.TruncateID)
+	case version.Kind == coherence.PushConfirmation:
+		return n.pushes.isPending(version.Change)
+	}
+	// The other files share the mount's one callback.
+	ctx, cancel := context.WithTimeout(ctx, coherence.PushTimeout/2)
+	defer cancel()
+	removePush := n.pushes.addPush(version.Change)
+	n.runBesideLocalChanges(ctx, func() {
+		fs.applyPush(n, version, removePush, func() {
+			removePush()
+			cancel()
+		})
+	})
+	return n.pushes.isPending(math.MaxUint64)
+}
+
+// runBesideLocalChanges returns when work has ended, or leaves it running if ctx ends or the file has a local change. Such a change
+// can hold a lock of the kernel that work needs, and wait for the write grant of the host that waits for the caller.
+func (n *node) runBesideLocalChanges(ctx context.Context, work func()) (ended <-chan struct{}) {
+	workEnd := make(chan struct{})
+	go func() {
+		defer close(workEnd)
+		work()
+	}()
+	for checks := time.Tick(writeCheckInterval); ; {
+		select {
+		case <-checks:
+			if !n.hasLocalChange() {
+				continue
+			}
+		case <-workEnd:
+		case <-ctx.Done():
+		}
+		return workEnd
+	}
+}
+
+func (n *node) hasLocalChange() bool {
+	activity, _ := n.inodeLock.watchActivity()
+	opens := n.listOpens()
+	return activity.writeBackCount > 0 || activity.holder != unknownHolder && activity.holder != childHolder ||
+		len(opens) > 0 && opens[0].file.HasUnsavedWrites()
+}
+
+// applyPush gives the client and the kernel a version. It calls markVisible once no transfer or mapping
+// can miss it, or markAbandoned once nobody should wait for that. It only logs an error, which the next call on the file gets too.
+func (fs *fileSystem) applyPush(n *node, version coherence.FileVersion, markVisible, markAbandoned func()) {
+	defer markVisible()
+	ctx, cancel := context.WithCancel(withCallerKind(context.Background(), lacksInodeLock))
+	defer cancel()
+	stalled := make(chan struct{})
+	stallTimer := time.AfterFunc(coherence.PushLeaseDuration, func() {
+		defer close(stalled)
+		fs.logger.Warn("a push has timed out, so its file is revoked", "file", n.id)
+		n.pushes.isStalled.Store(true)
+		n.pages.revokeFile(ctx)
+		markAbandoned()
+	})
+	err := fs.adoptVersion(ctx, n, version, markAbandoned)
+	if n.pushes.isStalled.Load() {
+		n.pages.revokeFile(ctx)
+	} else if err == nil && n.isOpen() {
+		err = fs.publishVersion(ctx, n, byteRange{version.StartOffset, version.EndOffset}, markVisible)
+	}
+	if err != nil && n.isOpen() {
+		fs.logger.Warn("applying another host's change failed", "file", n.id, "error", err)
+	}
+	if !stallTimer.Stop() {
+		<-stalled
+		if n.pushes.isStalled.Swap(false) {
+			go fs.applyPush(n, coherence.FileVersion{EndOffset: math.MaxInt64}, func() {}, func() {})
+		}
+	}
+}
+
+// adoptVersion gives the client a version. It calls markRevoked if it has revoked the file meanwhile.
+func (fs *fileSystem) adoptVersion(ctx context.Context, n *node, version coherence.FileVersion, markRevoked func()) error {
+	defer fs.endAnnouncement(n, version.TruncateID)
 	opens := n.listOpens()
 	if len(opens) == 0 {
 		return nil
 	}
-	if version.AnnouncesTruncate {
-		fs.beginTruncate(ctx, n)
-		return nil
+	if version.Change == 0 {
+		defer time.AfterFunc(fetchTimeout, func() {
+			if version.StartOffset >= version.EndOffset || n.pages.revokeFile(ctx) || n.readWriterCount.Load() > 0 || n.readerCount.Load() == 0 {
+				markRevoked()
+			}
+		}).Stop()
 	}
-	// A slow fetch must not end the loan for a later truncate.
-	truncateLoan := n.truncateLoan.Load()
-	applyVersion := func(ctx context.Context, n *node) error {
-		defer n.returnTruncateLoan(truncateLoan)
-		if err := opens[0].file.ApplyPush(ctx, version); err != nil || truncateLoan == nil {
-			return err
-		}
-		// The push can overtake the reply to this host's last commit, whose bytes count in the size until then.
-		return opens[0].file.AwaitValidSize(ctx)
+	if err := opens[0].file.ApplyPush(ctx, version); err != nil || version.TruncateID == 0 {
+		return err
 	}
-	fs.runPushStep(ctx, n, pushStep{applyVersion, func(activity inodeActivity) bool { return version.Change == 0 && isChanging(activity) }})
-	fs.applyKnownVersion(ctx, n)
-	return nil
+	// The push can overtake the reply to this host's last commit, whose bytes count in the size until then.
+	return opens[0].file.AwaitValidSize(ctx)
 }
 
-// applyKnownVersion gives the kernel the version that the client knows.
-func (fs *fileSystem) applyKnownVersion(ctx context.Context, n *node) {
-	for _, step := range []pushStep{
-		{fs.publishTruncate, isChanging},
-		{fs.publishChange, func(activity inodeActivity) bool {
-			return isWritingBack(activity) || (activity.holder == copyingHolder || activity.holder == resizingHolder) && n.readWriterCount.Load() > 0
-		}},
-		{fs.confirmAppendOffset, isChanging},
-	} {
-		if !n.isPushStalled.Load() {
-			fs.runPushStep(ctx, n, step)
-		}
-	}
+// publishVersion gives the kernel the version that the client knows. A size that is too large only makes a transfer send a READ,
+// so markVisible does not wait for the inode's lock. Its holder can be an fsync that waits for the other host's push.
+func (fs *fileSystem) publishVersion(ctx context.Context, n *node, changed byteRange, markVisible func()) error {
+	// Only the end of ctx fails publishTruncate.
+	lowered := n.runBesideLocalChanges(ctx, func() { _ = fs.publishTruncate(ctx, n) })
+	err := fs.publishChange(ctx, n, changed)
+	markVisible()
+	<-lowered
+	return cmp.Or(err, fs.confirmAppendOffset(ctx, n))
 }
 
-// catchUpKernel is applyKnownVersion without a push.
+// catchUpKernel is publishVersion without a push.
 func (fs *fileSystem) catchUpKernel(n *node) {
-	ctx, cancel := context.WithTimeout(context.Background(), coherence.PushTimeout)
+	ctx, cancel := context.WithTimeout(withCallerKind(context.Background(), lacksInodeLock), maxRefusalDuration)
 	defer cancel()
-	fs.applyKnownVersion(ctx, n)
-}
-
-// runPushStep only logs an error of the step, which the next call on the file gets too.
-//
-// If ctx ends, the file is stalled, as by a fill during an outage. Until that step has ended, its pushes
-// delay neither its writers nor the other files, which share the mount's one callback.
-func (fs *fileSystem) runPushStep(ctx context.Context, n *node, step pushStep) {
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		if err := step.run(withCallerKind(context.Background(), lacksInodeLock), n); err != nil && n.isOpen() {
-			fs.logger.Warn("applying another host's change failed", "file", n.id, "error", err)
-		}
-	}()
-	for checks := time.Tick(writeCheckInterval); ; {
-		activity, changed := n.inodeLock.watchActivity()
-		if step.mayDeadlock(activity) {
-			return
-		}
-		select {
-		case <-changed:
-		case <-checks:
-			// Any request can be waiting for this truncate or these writes with a lock of the kernel, and they for the other host.
-			if opens := n.listOpens(); activity.holder == resizingHolder || len(opens) > 0 && opens[0].file.HasUnsavedWrites() {
-				return
-			}
-		case <-ended:
-			return
-		case <-ctx.Done():
-			if n.isPushStalled.CompareAndSwap(false, true) {
-				fs.logger.Warn("a push has timed out, so transfers and mappings can miss another host's change", "file", n.id)
-				go func() {
-					<-ended
-					n.isPushStalled.Store(false)
-					fs.catchUpKernel(n)
-				}()
-			}
-			return
-		}
-	}
+	_ = fs.publishVersion(ctx, n, byteRange{}, func() {}) // The write that needs it is refused again.
 }
 
 // publishTruncate leaves the size of a file that may only be mapped to the next call on it. A smaller size makes
-// the kernel drop all pages, even one that a direct read has pinned. publishChange evicts the others, and a short fill then lowers the size.
+// the kernel drop all pages, even one that a direct read has pinned. publishChange drops the truncated ones, and a short fill then lowers the size.
 func (fs *fileSystem) publishTruncate(ctx context.Context, n *node) error {
 	if n.mayOnlyBeMapped() {
 		n.hasSkippedTruncate.Store(n.mayHaveExcessSize())
@@ -156,16 +214,34 @@ func (n *node) mayOnlyBeMapped() bool {
 	return n.mayHaveDirtyPages() && !slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.hasCalledWrite.Load() })
 }
 
-// publishChange is revalidate, but keeps the pages of writable mappings. A direct read can have pinned one of them, and would lose its data.
-func (fs *fileSystem) publishChange(ctx context.Context, n *node) error {
+// publishChange is revalidate, but beside a writable mapping it drops only the changed pages. A direct read can have pinned any
+// page that this host stores to, and would lose its data. After the first store, only the pages that a truncate has cut are dropped.
+func (fs *fileSystem) publishChange(ctx context.Context, n *node, changed byteRange) error {
 	if !n.mayHaveDirtyPages() {
 		return fs.revalidate(ctx, n)
 	}
-	// The eviction starts a write-back, so two hosts that store through mappings would keep pushing to each other.
-	if err := fs.updateKernelCache(ctx, n, nil, ignoreChanges); err != nil || n.hasStoringOpen() {
+	previous := n.pages.getSizes()
+	if err := fs.updateKernelCache(ctx, n, nil, ignoreChanges); err != nil {
 		return err
 	}
-	return fs.pathCalls.RunCall(ctx, pathcall.EvictUnusedPages, fs.getPrivatePath(n))
+	// The raise has dealt with the appended bytes.
+	changed = changed.intersect(byteRange{0, previous.max})
+	if changed.start < changed.end && !n.hasStoringOpen() && n.pages.mayBeFilled(changed) {
+		// Only a write-back reveals a store.
+		err := errors.Join(fs.pathCalls.RunCall(ctx, pathcall.WriteBack, fs.getPrivatePath(n)), translateNotificationError(n, fs.connection.AwaitWriteBacks(n.id)))
+		if err == nil && !n.hasStoringOpen() {
+			err = fs.dropPages(n, changed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if sizes, _ := n.observeSize(); sizes.max > sizes.observed {
+		if err := fs.dropPages(n, newOpenRange(sizes.observed)); err != nil {
+			return err
+		}
+	}
+	return n.saveDroppedPages(ctx)
 }
 
 func ignoreChanges() (isChanged, isStale bool) { return false, false }

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/cacheguard"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 )
 
@@ -46,8 +47,11 @@ func (fs *fileSystem) attachRoot(ctx context.Context, connect func(context.Conte
 	} else if err != nil {
 		return false, err
 	}
+	if fs.guard, err = cacheguard.Start(fs.connection, fs.logger); err != nil {
+		return false, err
+	}
 	fs.client, fs.credentials.client = root.client, root.client
-	fs.client.SetPushHandler(fs.handlePush)
+	fs.client.SetKernelCache(fs)
 	fs.rootFileID = uint64(coherence.DecodeFileID([]byte(root.handle)))
 	fs.nodes.acquire(&fsclient.Attributes{FileID: fuse.FUSE_ROOT_ID, Handle: root.handle})
 	return true, nil

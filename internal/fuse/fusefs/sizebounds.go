@@ -45,7 +45,8 @@ func (p *pageContents) getSizes() sizeBounds {
 func (p *pageContents) recordShrink(size uint64) {
 	s := &p.sizes
 	s.minReplied = max(s.minReplied, s.min)
-	s.min, s.valid, s.minAppendOffset = min(s.min, size), min(s.valid, size), min(s.minAppendOffset, size)
+	s.min, s.minAppendOffset = min(s.min, size), min(s.minAppendOffset, size)
+	p.setValidSize(min(s.valid, size))
 	s.announced = min(s.announced, size)
 	s.shrinkCount++
 	if p.wasCached {
@@ -92,7 +93,7 @@ func (n *node) recordReportedSize(size uint64, isOfChild bool, watchReply func()
 	}
 	if n.readerCount.Load() > 0 && size < s.max {
 		if mustVoid = !isOfChild || size < max(s.min, s.announced) || p.exposesPage(size); !mustVoid {
-			p.loweringReplies = append(p.loweringReplies, &loweringReply{size, watchReply()})
+			p.loweringReplies = append(p.loweringReplies, &loweringReply{size: size, watchedReply: watchReply()})
 		}
 	}
 	p.raiseMaxSize(size)
@@ -135,7 +136,7 @@ func (p *pageContents) raiseValidSize(observation sizeBounds) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.sizes.shrinkCount == observation.shrinkCount {
-		p.sizes.valid = max(p.sizes.valid, observation.observed)
+		p.setValidSize(max(p.sizes.valid, observation.observed))
 	}
 }
 

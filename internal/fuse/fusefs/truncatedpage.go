@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -51,17 +52,24 @@ func (fs *fileSystem) dropTruncatedPage(ctx context.Context, n *node, size uint6
 }
 
 // awaitLoweringReplies precedes the reply to a fill. It returns once no reader can see the bytes that an earlier reply will zero.
-func (p *pageContents) awaitLoweringReplies(requested, filled byteRange) {
+// After a raise that has overtaken such a reply, only an error keeps them from the readers.
+func (p *pageContents) awaitLoweringReplies(requested, filled byteRange) error {
 	p.mutex.Lock()
 	// From here on, exposesPage holds back each further reply.
 	index := slices.Index(p.unansweredFills, requested)
 	p.unansweredFills = slices.Delete(p.unansweredFills, index, index+1)
-	var replies []*loweringReply
+	var replies, overtaken []*loweringReply
 	for _, reply := range p.loweringReplies {
 		if reply.watchedReply != nil && filled.start < reply.size && reply.size < filled.end {
-			replies = append(replies, reply)
+			if replies = append(replies, reply); reply.isOvertaken {
+				overtaken = append(overtaken, reply)
+			}
 		}
 	}
 	p.mutex.Unlock()
 	pollUntilFinished(replies, func(reply *loweringReply) bool { return !reply.hasUpdatedSize() })
+	if slices.ContainsFunc(overtaken, (*loweringReply).mayZeroPage) {
+		return syscall.EINTR
+	}
+	return nil
 }

@@ -18,7 +18,8 @@ const callbackLatency = 10 * time.Millisecond
 // pushedClient records its callbacks. A Pusher sends them one at a time.
 type pushedClient struct {
 	isSilent      bool
-	receiveTime   time.Time
+	renewalTime   time.Time
+	pending       coherence.PendingSet
 	callbackCount int
 	received      []coherence.FileVersion
 }
@@ -28,23 +29,21 @@ func newTestPusher(clientCount int) (pusher *Pusher, keys []clientstate.Key, cli
 	for index := range clientCount {
 		keys = append(keys, clientstate.Key(index))
 	}
-	return NewPusher(func(ctx context.Context, key clientstate.Key, versions []coherence.FileVersion) error {
+	return NewPusher(func(ctx context.Context, key clientstate.Key, versions []coherence.FileVersion) (coherence.PendingSet, error) {
 		client := &clients[key]
 		if client.callbackCount++; client.isSilent {
 			<-ctx.Done()
-			return ctx.Err()
+			return 0, ctx.Err()
 		}
 		time.Sleep(callbackLatency)
 		client.received = append(client.received, versions...)
-		return nil
-	}, func(key clientstate.Key) time.Time { return clients[key].receiveTime }), keys, clients
+		return client.pending, nil
+	}, func(key clientstate.Key) time.Time { return clients[key].renewalTime }), keys, clients
 }
 
 func measurePush(pusher *Pusher, keys []clientstate.Key, change uint64) time.Duration {
 	start := time.Now()
-	for _, ended := range pusher.PushVersion(keys, coherence.FileVersion{File: 1, Change: change}) {
-		<-ended
-	}
+	pusher.PushVersion(keys, coherence.FileVersion{File: 1, Change: change}).AwaitOutcome()
 	return time.Since(start)
 }
 
@@ -79,15 +78,35 @@ func TestSilentClientDelaysOneChangeAndLaterGetsTheNewest(t *testing.T) {
 	})
 }
 
-func TestFailedClientIsAwaitedAfterItsNextMessage(t *testing.T) {
+func TestFailedClientIsAwaitedUntilItsLeaseEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pusher, keys, clients := newTestPusher(1)
-		clients[0].isSilent = true
-		measurePush(pusher, keys, 1)
+		pushChange := func() Outcome {
+			return pusher.PushVersion(keys, coherence.FileVersion{File: 1, Change: 1}).AwaitOutcome()
+		}
+		clients[0].isSilent, clients[0].renewalTime = true, time.Now()
+		require.Equal(t, Undelivered, pushChange())
+		require.True(t, pusher.HasFailed(keys[0]))
+
+		time.Sleep(coherence.PushLeaseDuration - coherence.PushTimeout - time.Millisecond)
+		clients[0].renewalTime = time.Now()
+		require.Equal(t, Undelivered, pushChange())
 		time.Sleep(time.Millisecond)
-		clients[0].isSilent, clients[0].receiveTime = false, time.Now()
-		require.Equal(t, callbackLatency, measurePush(pusher, keys, 2))
+		require.Equal(t, Applied, pushChange(), "a refused renewal extends no lease")
+
+		clients[0].isSilent, clients[0].pending = false, 1
+		pusher.RetryFailedPushes(func(clientstate.Key) bool { return true })
+		time.Sleep(2 * callbackLatency)
+		require.False(t, pusher.HasFailed(keys[0]))
+		require.Equal(t, Pending, pushChange())
 	})
+}
+
+func TestBatchKeepsAllChangedBytesAndTheLatestTruncate(t *testing.T) {
+	batch := newPushBatch()
+	batch.addVersion(coherence.FileVersion{File: 1, Change: 1, TruncateID: 7, StartOffset: 10, EndOffset: 20})
+	batch.addVersion(coherence.FileVersion{File: 1, Change: 2, StartOffset: 30, EndOffset: 40})
+	require.Equal(t, coherence.FileVersion{File: 1, Change: 2, TruncateID: 7, StartOffset: 10, EndOffset: 40}, batch.versionByKey[pushKey{file: 1}])
 }
 
 func TestVersionsOfRemovedClientAreFreed(t *testing.T) {

@@ -150,9 +150,6 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 				entry.File.SetSizeLimit(sizeLimit)
 				attachGrantEpochs(&body, entry.File.ResumeOverwrites(grant, args.GetOverwrittenRange()).GetEpochs())
 			}
-			if entry.File.AbsentWriter.Client != 0 {
-				body.Flags |= nfs4.FlexFilesCommitStartOffset
-			}
 			return err
 		})
 		if isFlushing && errors.Is(err, recovery.ErrMustWait) && m.isContended(entry, client) {

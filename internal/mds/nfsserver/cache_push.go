@@ -2,14 +2,21 @@ package nfsserver
 
 import (
 	"context"
+	"math"
+	"slices"
+	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/cachelease"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
+
+// maxPushPollInterval is the longest time between two callbacks that ask for the same pending push.
+const maxPushPollInterval = 50 * time.Millisecond
 
 // plannedPush is a version that a compound has read. It is sent once the compound is durable, and with it the version.
 type plannedPush struct {
@@ -17,10 +24,8 @@ type plannedPush struct {
 	clients []clientstate.Key
 	// isAwaited means that the reply confirms the change, and so must follow the push.
 	isAwaited bool
-}
-
-func newFileVersion(inode *namespace.Inode) coherence.FileVersion {
-	return coherence.FileVersion{File: inode.ID, Change: inode.Change, Size: inode.Size, ModifyTime: inode.ModifyTime, ChangeTime: inode.ChangeTime}
+	// mayMissReceiver means that a mount that has not reclaimed its opens may have the file open.
+	mayMissReceiver bool
 }
 
 // savesContent reports whether the success of an operation confirms new data or a new size of the current file.
@@ -34,63 +39,138 @@ func (c *compound) savesContent(arguments nfs4.Args) bool {
 		return args.Attributes.Mask.Has(nfs4.AttrSize)
 	case *nfs4.WriteArgs:
 		return args.Stability != nfs4.Unstable || !c.profile.Has(clientstate.FlushesPageCache)
+	case *nfs4.CloseArgs:
+		// Linux can return from close before its LAYOUTCOMMIT.
+		return c.profile.Has(clientstate.FlushesPageCache) && c.layouts.HasUnfinishedWrites(c.current.file)
 	case *nfs4.CommitArgs, *nfs4.AllocateArgs:
 		return true
 	}
 	return false
 }
 
+// findChangedRange returns offsets that enclose the bytes which an operation has changed, leaving the file with size.
+func findChangedRange(arguments nfs4.Args, size uint64) (start, end uint64) {
+	switch args := arguments.(type) {
+	case *nfs4.LayoutCommitArgs:
+		var body nfs4.CommitBody
+		if xdr.Unmarshal(args.Body, &body) == nil {
+			return body.StartOffset, *args.LastWriteOffset + 1
+		}
+	case *nfs4.SetAttrArgs, *nfs4.AllocateArgs:
+		return size, math.MaxInt64
+	}
+	return 0, math.MaxInt64
+}
+
+// hasInheritedPushLease reports whether a mount that this term cannot reach may still rely on the lease of an earlier one.
+func (s *Server) hasInheritedPushLease() bool {
+	return time.Since(s.termStartTime) < coherence.PushLeaseDuration && s.sessions.HasPushReceiverInGrace()
+}
+
+func (c *compound) mayMissReceiver(file object.FileID) bool {
+	return c.hasInheritedPushLease() && c.opens.MayHaveUnreclaimedReceiver(c.client, file)
+}
+
 // planPush follows each successful operation.
 func (c *compound) planPush(arguments nfs4.Args) {
 	var planned plannedPush
+	file := c.current.file
 	if open, isOpen := arguments.(*nfs4.OpenArgs); isOpen && open.Claim == nfs4.ClaimPrevious && open.ShareAccess&nfs4.ShareAccessPush != 0 {
 		planned.clients = []clientstate.Key{c.client}
 	} else if c.savesContent(arguments) {
-		planned.clients, planned.isAwaited = c.opens.ListOtherPushReceivers(c.client, c.current.file, openstate.ShareBoth), true
+		// This order misses no mount that completes its reclaim in between.
+		planned.isAwaited, planned.mayMissReceiver = true, c.mayMissReceiver(file)
+		planned.clients = c.opens.ListOtherPushReceivers(c.client, file)
 	}
-	if len(planned.clients) == 0 {
+	if len(planned.clients) == 0 && !planned.mayMissReceiver {
 		return
 	}
-	inode, err := c.view.GetInode(c.current.file)
+	inode, err := c.view.GetInode(file)
 	// A client that reclaims has missed only the changes of this term, which did not know its open.
 	if err == nil && (planned.isAwaited || inode.ChangeTime > c.termStartTime.UnixNano()) {
-		planned.version = newFileVersion(&inode)
+		planned.version = coherence.FileVersion{File: file, Change: inode.Change, Size: inode.Size, ModifyTime: inode.ModifyTime, ChangeTime: inode.ChangeTime}
+		planned.version.StartOffset, planned.version.EndOffset = findChangedRange(arguments, inode.Size)
 		c.revealed.pushes = append(c.revealed.pushes, planned)
 	}
 }
 
-// startPushes returns the channels whose closing must precede the reply.
-func (c *compound) startPushes() (ends []<-chan struct{}) {
-	for _, planned := range c.revealed.pushes {
-		if file := planned.version.File; c.layouts.HasUnfinishedWrites(file) {
-			// Only a GETATTR can tell the size, and it may wait for the flush to which this reply belongs.
-			planned.version, planned.isAwaited = coherence.FileVersion{File: file}, false
+// deliverPushes precedes the reply of a durable compound.
+func (c *compound) deliverPushes() {
+	deliveries := make([]cachelease.Delivery, len(c.revealed.pushes))
+	for index, planned := range c.revealed.pushes {
+		if announced := c.findAnnouncement(planned.version.File); announced != nil && planned.version.EndOffset == math.MaxInt64 {
+			planned.version.TruncateID = announced.version.TruncateID
+			announced.clients = slices.DeleteFunc(announced.clients, func(client clientstate.Key) bool { return slices.Contains(planned.clients, client) })
 		}
-		if started := c.pusher.PushVersion(planned.clients, planned.version); planned.isAwaited {
-			ends = append(ends, started...)
+		if c.layouts.HasUnfinishedWrites(planned.version.File) {
+			planned.version.WithholdAttributes() // Only a GETATTR can tell the size.
+		}
+		deliveries[index] = c.pusher.PushVersion(planned.clients, planned.version)
+	}
+	for index, planned := range c.revealed.pushes {
+		if planned.isAwaited {
+			c.awaitPush(planned, deliveries[index].AwaitOutcome())
 		}
 	}
-	return ends
 }
 
-func awaitPushes(ends []<-chan struct{}) {
-	for _, end := range ends {
-		<-end
+// awaitPush follows the first answers to a push. A receiver can be waiting for the writer's layout, which that returns only
+// after this reply. So the wait is left to the writer's fsync or close, if it understands a reminder. A truncate has neither.
+func (c *compound) awaitPush(planned plannedPush, outcome cachelease.Outcome) {
+	if outcome == cachelease.Applied && !planned.mayMissReceiver {
+		return
+	}
+	version, sufficientOutcome := planned.version, cachelease.Applied
+	if c.profile.Has(clientstate.UsesWriteBack) {
+		if c.sendReminder(version) == nil && version.EndOffset != math.MaxInt64 {
+			return
+		}
+		sufficientOutcome = cachelease.Pending
+	}
+	for c.askForConfirmation(version.File, version.Change) > sufficientOutcome && contexttime.Sleep(c.ctx, maxPushPollInterval/10) {
 	}
 }
 
-// announceTruncate lets the other mounts that write a file hold their next writes back. If the truncate fails, call cancel to release them.
-func (c *compound) announceTruncate(file object.FileID) (cancel func()) {
-	writers := c.opens.ListOtherPushReceivers(c.client, file, openstate.ShareWrite)
-	awaitPushes(c.pusher.PushVersion(writers, coherence.FileVersion{File: file, AnnouncesTruncate: true}))
-	return func() { c.pusher.PushVersion(writers, coherence.FileVersion{File: file}) }
+func (c *compound) sendReminder(version coherence.FileVersion) error {
+	ctx, cancel := context.WithTimeout(c.ctx, coherence.PushTimeout)
+	defer cancel()
+	_, err := c.sessions.PushVersions(ctx, c.client, []coherence.FileVersion{{File: version.File, Kind: coherence.PushReminder, Change: version.Change}})
+	return err
+}
+
+func (c *compound) askForConfirmation(file object.FileID, change uint64) cachelease.Outcome {
+	if c.mayMissReceiver(file) {
+		return cachelease.Undelivered
+	}
+	confirmation := coherence.FileVersion{File: file, Kind: coherence.PushConfirmation, Change: change}
+	return c.pusher.PushVersion(c.opens.ListOtherPushReceivers(c.client, file), confirmation).AwaitOutcome()
+}
+
+// confirmPushes executes AWAIT_PUSHES.
+func (c *compound) confirmPushes(args *nfs4.AwaitPushesArgs) error {
+	file, err := c.getCurrentFile()
+	if err != nil {
+		return err
+	}
+	return repeatUntilApplied(c.ctx, func() cachelease.Outcome { return c.askForConfirmation(file, args.Change) })
+}
+
+// repeatUntilApplied gives NFS4ERR_DELAY after coherence.PushTimeout.
+func repeatUntilApplied(ctx context.Context, push func() cachelease.Outcome) error {
+	for start := time.Now(); push() != cachelease.Applied; {
+		if elapsed := time.Since(start); elapsed > coherence.PushTimeout || !contexttime.Sleep(ctx, min(elapsed/10, maxPushPollInterval)) {
+			return nfs4.ErrDelay
+		}
+	}
+	return nil
 }
 
 // sendPushes is a cachelease.PushFunc. It withholds each version that a GETATTR of client would not reveal.
-func (s *Server) sendPushes(ctx context.Context, client clientstate.Key, versions []coherence.FileVersion) error {
+func (s *Server) sendPushes(ctx context.Context, client clientstate.Key, versions []coherence.FileVersion) (coherence.PendingSet, error) {
 	for index, version := range versions {
-		if s.layouts.CheckAttributeAccess(client, version.File) != nil || s.layouts.LimitSize(client, version.File, version.Size) != version.Size {
-			versions[index] = coherence.FileVersion{File: version.File}
+		if version.Kind == coherence.PushChange &&
+			(s.layouts.CheckAttributeAccess(client, version.File) != nil || s.layouts.LimitSize(client, version.File, version.Size) != version.Size) {
+			versions[index].WithholdAttributes()
 		}
 	}
 	return s.sessions.PushVersions(ctx, client, versions)

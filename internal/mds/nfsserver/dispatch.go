@@ -72,6 +72,8 @@ func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
 
 	case *nfs4.RenewCacheArgs:
 		return c.renewCache(args), nil
+	case *nfs4.AwaitPushesArgs:
+		return nil, c.confirmPushes(args)
 
 	case *nfs4.ReadArgs:
 		return c.readData(args)

@@ -53,6 +53,10 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	o.request = openstate.OpenRequest{Client: c.client, UID: c.principal, Owner: args.Owner.Owner, IsReclaim: args.Claim == nfs4.ClaimPrevious}
 	o.request.IsExecution = args.ShareAccess&nfs4.ShareAccessExecute != 0
 	o.request.ReceivesPushes = args.ShareAccess&nfs4.ShareAccessPush != 0
+	o.request.MayMissPushReceiver = c.hasInheritedPushLease()
+	if o.request.ReceivesPushes && c.hasRequest {
+		c.sessions.RecordPushReceiver(&c.request)
+	}
 	if o.request.Access, o.request.Deny, err = decodeShares(args.ShareAccess, args.ShareDeny); err != nil {
 		return nil, err
 	}

@@ -61,6 +61,7 @@ type Server struct {
 	opens              *openstate.Table
 	cacheLeases        *cachelease.Manager
 	pusher             *cachelease.Pusher
+	announcedTruncates announcedTruncates
 	termStartTime      time.Time
 	interruptedCreates *interruptedCreates
 	undeliveredGrants  undeliveredGrants
@@ -108,7 +109,7 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.pusher = cachelease.NewPusher(s.sendPushes, config.Sessions.GetReceiveTime)
+	s.pusher = cachelease.NewPusher(s.sendPushes, s.cacheLeases.GetRenewalTime)
 	config.Namespace.SetInvalidateFunc(s.cacheLeases.Invalidate)
 	config.Sessions.SetStateKeeper(stateKeeper{s})
 	s.logFailure("uncharge files of expired opens", s.opens.UnchargeLoadedFiles())

@@ -154,12 +154,9 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 		cancel()
 	}
 	if size != nil {
-		cancelAnnouncement := c.announceTruncate(file)
-		defer func() {
-			if err != nil {
-				cancelAnnouncement()
-			}
-		}()
+		if err := c.announceTruncate(ctx, file); err != nil {
+			return err
+		}
 	}
 	_, err = c.layouts.SetAttributes(ctx, c.client, file, size, c.addReplayRecord, func(inode *namespace.Inode) error {
 		err := c.namespace.ApplyAttributes(c.credentials, inode, changes)

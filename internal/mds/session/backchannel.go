@@ -179,8 +179,12 @@ func (m *Manager) InvalidateCache(ctx context.Context, key clientstate.Key, inva
 }
 
 // PushVersions sends CB_PUSH_VERSIONS, and waits for the reply.
-func (m *Manager) PushVersions(ctx context.Context, key clientstate.Key, versions []coherence.FileVersion) error {
-	return m.sendFileCallback(ctx, key, 0, &nfs4.CallbackPushVersionsArgs{Versions: versions}, nil)
+func (m *Manager) PushVersions(ctx context.Context, key clientstate.Key, versions []coherence.FileVersion) (coherence.PendingSet, error) {
+	var pending coherence.PendingSet
+	if err := m.sendFileCallback(ctx, key, 0, &nfs4.CallbackPushVersionsArgs{Versions: versions}, &pending); err != nil {
+		return 0, err
+	}
+	return pending, nil
 }
 
 // NotifyLock sends CB_NOTIFY_LOCK for a lock-owner, and waits for the reply.

@@ -57,6 +57,8 @@ type client struct {
 	profile atomic.Uint32
 	// dataPath is a clientstate.DataPath. It changes only under Manager.mutex.
 	dataPath atomic.Uint32
+	// receivesPushes is that of the durable record.
+	receivesPushes atomic.Bool
 	// isReclaiming means that the client has sent a reclaim since the last Tick.
 	isReclaiming atomic.Bool
 	// isInGrace mirrors Manager.grace for readers that hold no lock.

@@ -83,6 +83,9 @@ type StateKeeper interface {
 // concurrent use. BeginRequest and the queries about one client take no lock
 // that two sessions share.
 type Manager struct {
+	// inheritedReceivers holds the clients that received pushes in an earlier term. It is constant after New.
+	inheritedReceivers []*client
+
 	leader             *metastore.Leader
 	leasePeriod        time.Duration
 	logger             *slog.Logger

@@ -39,6 +39,8 @@ type record struct {
 	// absentTime is the grace time that has passed since the client last connected.
 	absentTime time.Duration
 	dataPath   clientstate.DataPath
+	// receivesPushes is set by RecordPushReceiver, and stored only if it is true.
+	receivesPushes bool
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
@@ -55,6 +57,9 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 		xdr.Uint32(c, &r.dataPath)
 	} else if clientstate.SelectProfile(r.owner, "").Has(clientstate.FlushesPageCache) {
 		r.dataPath = clientstate.PathWithdrawn // Every mount used pNFS, and no rule had linux-sync.
+	}
+	if r.receivesPushes || c.IsDecoding() && c.HasMoreFields() {
+		xdr.Bool(c, &r.receivesPushes)
 	}
 }
 
@@ -85,6 +90,7 @@ func (m *Manager) saveAbsentTimes(now time.Time) {
 func (m *Manager) submitRecord(c *client) {
 	records.Set(m.leader, makeRecordKey(c.key), &record{
 		identity: c.identity, leasePeriod: c.recordedLease, host: c.host.As16(), absentTime: c.absentTime, dataPath: c.getDataPath(),
+		receivesPushes: c.receivesPushes.Load(),
 	})
 }
 
@@ -98,6 +104,9 @@ func (m *Manager) loadRecord(key, value []byte) error {
 	c.recordedLease, c.host = loaded.leasePeriod, netip.AddrFrom16(loaded.host).Unmap()
 	c.absentTime = loaded.absentTime
 	c.setDataPath(loaded.dataPath)
+	if c.receivesPushes.Store(loaded.receivesPushes); loaded.receivesPushes {
+		m.inheritedReceivers = append(m.inheritedReceivers, c)
+	}
 	c.isInGrace.Store(true)
 	m.registerClient(c)
 	return nil

@@ -50,7 +50,7 @@ type CallbackInvalidateCacheArgs struct {
 func (*CallbackInvalidateCacheArgs) Opcode() Opcode { return OpCallbackInvalidateCache }
 
 // CallbackPushVersionsArgs delivers new versions of files that the client has opened with ShareAccessPush.
-// It has no result. NFS4ERR_DELAY means that the client could not apply them in time.
+// Its result is a coherence.PendingSet.
 type CallbackPushVersionsArgs struct {
 	Versions []coherence.FileVersion
 }
@@ -62,3 +62,14 @@ func (*CallbackPushVersionsArgs) Opcode() Opcode { return OpCallbackPushVersions
 func (v *CallbackPushVersionsArgs) CodeXDR(c *xdr.Codec) {
 	xdr.Slice(c, &v.Versions, coherence.MaxPushCount)
 }
+
+// AwaitPushesArgs gets NFS4ERR_DELAY until the other clients have applied the versions of the current file up to Change.
+type AwaitPushesArgs struct {
+	Change uint64
+}
+
+// Opcode implements Args.
+func (*AwaitPushesArgs) Opcode() Opcode { return OpAwaitPushes }
+
+// CodeXDR implements xdr.Value.
+func (v *AwaitPushesArgs) CodeXDR(c *xdr.Codec) { xdr.Uint64(c, &v.Change) }

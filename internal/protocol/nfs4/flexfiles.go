@@ -8,8 +8,6 @@ const (
 	FlexFilesNoIOThroughMDS
 	FlexFilesNoReadIO
 	FlexFilesWriteOneMirror
-	// FlexFilesCommitStartOffset is private. It asks the Go client for CommitBody.StartOffset.
-	FlexFilesCommitStartOffset = 1 << 30
 	// FlexFilesCommitOnly is private. The layout's handles permit no write, so its grant has kept the set-ID bits.
 	FlexFilesCommitOnly = 1 << 29
 )

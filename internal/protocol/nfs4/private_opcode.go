@@ -12,6 +12,8 @@ const (
 	OpCallbackInvalidateCache Opcode = 0x4d460011
 	// OpCallbackPushVersions updates the kernels of the mounts that have a changed file open.
 	OpCallbackPushVersions Opcode = 0x4d460012
+	// OpAwaitPushes separates the wait for a push from the commit, so that a writer can return its layout meanwhile.
+	OpAwaitPushes Opcode = 0x4d460013
 	// OpReclaimLayout keeps a layout across a restart. In RFC 8881 a restart ends every layout, so
 	// each open file would need a LAYOUTGET and a new durable grant before its next write.
 	OpReclaimLayout Opcode = 0x4d460020
@@ -27,6 +29,7 @@ const (
 var (
 	privateOperationTypeByOpcode = map[Opcode]operationType{
 		OpRenewCache:       {"RENEW_CACHE", newArgs[RenewCacheArgs]},
+		OpAwaitPushes:      {"AWAIT_PUSHES", newArgs[AwaitPushesArgs]},
 		OpReclaimLayout:    {"RECLAIM_LAYOUT", newArgs[ReclaimLayoutArgs]},
 		OpRenameExclusive:  {"RENAME_EXCLUSIVE", func() Args { return &RenameArgs{IsExclusive: true} }},
 		OpAnnounceAppend:   {"ANNOUNCE_APPEND", newArgs[AnnounceAppendArgs]},

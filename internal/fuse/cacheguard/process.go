@@ -1,0 +1,193 @@
+package cacheguard
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
+)
+
+const (
+	processName = "mirrorfs-cache-guard"
+	// maxSleepDuration bounds the delay after a suspension of the host, which stops the timers.
+	maxSleepDuration = 250 * time.Millisecond
+	// lockCheckInterval is the time between two checks whether a drop sleeps for a page.
+	lockCheckInterval = 5 * time.Millisecond
+	// maxDropCount bounds the threads that sleep for a page. Further drops wait for them.
+	maxDropCount = 4096
+	// splitCount is the number of parts of a range in which a page is locked.
+	splitCount = 8
+)
+
+var pageSize = uint64(os.Getpagesize())
+
+func init() {
+	if len(os.Args) == 1 && os.Args[0] == processName {
+		// A service manager signals all processes of the mount, which needs its guard until it has ended.
+		signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
+		if runGuard(os.NewFile(3, "device"), os.NewFile(4, "memory"), os.NewFile(5, "wakeups")) != nil {
+			syscall.Exit(1)
+		}
+		syscall.Exit(0)
+	}
+}
+
+// revoker is the state of the guard's process.
+type revoker struct {
+	memory     *sharedMemory
+	connection *fusedevice.Connection
+	dropTokens chan struct{}
+	// tasks includes the drops that sleep. The process cannot exit before they end.
+	tasks sync.WaitGroup
+}
+
+func runGuard(device, memoryFile, input *os.File) error {
+	memory, memoryErr := mapSharedMemory(memoryFile)
+	connection, err := fusedevice.AdoptClone(device)
+	if err = errors.Join(memoryErr, err); err != nil {
+		return err
+	}
+	r := &revoker{memory: memory, connection: connection, dropTokens: make(chan struct{}, maxDropCount)}
+	r.resumeRevocations()
+	wakeups := make(chan struct{})
+	go func() {
+		defer close(wakeups)
+		for buffer := make([]byte, pageSize); ; wakeups <- struct{}{} {
+			if _, err := input.Read(buffer); err != nil {
+				return
+			}
+		}
+	}()
+	for isMountRunning, wasWoken := true, true; isMountRunning; {
+		select {
+		case _, isMountRunning = <-wakeups:
+			wasWoken = true
+		case <-time.After(r.revokeExpired(wasWoken)):
+			wasWoken = false
+		}
+	}
+	// The kernel would serve its pages for ever. Only the refusal of a READ unlocks a page.
+	go connection.RefuseRequests()
+	r.revokeFiles(true)
+	r.tasks.Wait()
+	return nil
+}
+
+// revokeExpired returns the time until its next call.
+func (r *revoker) revokeExpired(wasWoken bool) time.Duration {
+	remaining := fileLeaseDuration - r.memory.getLeaseAge()
+	if remaining <= 0 {
+		r.revokeFiles(true)
+		return maxSleepDuration
+	}
+	if wasWoken {
+		r.revokeFiles(false)
+	}
+	return min(remaining, maxSleepDuration)
+}
+
+func (r *revoker) visitSlots(visit func(*slot, uint64, slotPhase)) {
+	for index := range r.memory.slotCount.Load() {
+		state := r.memory.slots[index].loadState()
+		visit(&r.memory.slots[index], state.getGeneration(), state.getPhase())
+	}
+}
+
+// resumeRevocations completes those of a guard that was killed.
+func (r *revoker) resumeRevocations() {
+	r.visitSlots(func(s *slot, generation uint64, phase slotPhase) {
+		if phase == phaseRaising {
+			r.raiseSize(s, generation)
+		}
+		if phase >= phaseDropping {
+			r.tasks.Go(func() { r.revokeFile(s, generation) })
+		}
+	})
+}
+
+func (r *revoker) revokeFiles(includesArmed bool) {
+	r.visitSlots(func(s *slot, generation uint64, phase slotPhase) {
+		if (phase == phaseExpired || phase == phaseArmed && includesArmed) && s.changePhase(generation, phase, phaseDropping) {
+			r.tasks.Go(func() { r.revokeFile(s, generation) })
+		}
+	})
+}
+
+// revokeFile makes each access to a file send a READ. The raise would expose the zeros after the end of
+// the last page, so it follows the drop of that page, and the fence keeps the mount from filling it again.
+func (r *revoker) revokeFile(s *slot, generation uint64) {
+	s.getFence(generation).Store(1)
+	// If the mount reuses the slot meanwhile, another file merely loses pages.
+	nodeID, tailIndex := s.nodeID.Load(), s.validSize.Load()/pageSize
+	var drops sync.WaitGroup
+	drops.Go(func() { r.dropPages(nodeID, 0, tailIndex) })
+	r.dropPages(nodeID, tailIndex, tailIndex+1)
+	r.dropPages(nodeID, tailIndex+1, RevokedSize/pageSize)
+	if s.changePhase(generation, phaseDropping, phaseRaising) {
+		r.raiseSize(s, generation)
+	}
+	drops.Wait()
+	s.revokedGeneration.Store(max(generation, s.revokedGeneration.Load()))
+}
+
+// raiseSize ends phaseRaising.
+func (r *revoker) raiseSize(s *slot, generation uint64) {
+	if Scope(s.scope.Load()) != ScopePagesAndSize {
+		s.changePhase(generation, phaseRaising, phaseDropping)
+		return
+	}
+	_ = r.connection.RaiseSize(s.nodeID.Load(), RevokedSize) // It can fail only after the raise, or without an inode.
+	s.changePhase(generation, phaseRaising, phaseRaised)
+}
+
+// dropPages returns once each page from startIndex up to endIndex is dropped, or is locked with its drop waiting.
+// The kernel stops at a page whose READ the mount has not answered, so the pages after it need other notifications.
+func (r *revoker) dropPages(nodeID, startIndex, endIndex uint64) {
+	if startIndex >= endIndex || r.tryDropPages(nodeID, startIndex, endIndex) || endIndex-startIndex == 1 {
+		return
+	}
+	var parts sync.WaitGroup
+	partLength := (endIndex - startIndex + splitCount - 1) / splitCount
+	for index := startIndex; index < endIndex; index += partLength {
+		parts.Go(func() { r.dropPages(nodeID, index, min(index+partLength, endIndex)) })
+	}
+	parts.Wait()
+}
+
+// tryDropPages leaves a drop running once it has slept for a page at two successive checks.
+func (r *revoker) tryDropPages(nodeID, startIndex, endIndex uint64) (isDropped bool) {
+	var threadPath atomic.Value
+	dropped := make(chan struct{})
+	r.dropTokens <- struct{}{}
+	r.tasks.Go(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		// Gettid would not do, because /proc can belong to another PID namespace.
+		path, _ := os.Readlink("/proc/thread-self")
+		threadPath.Store(path)
+		_ = r.connection.InvalidateInode(nodeID, int64(startIndex*pageSize), int64((endIndex-startIndex)*pageSize)) // It fails only without an inode.
+		close(dropped)
+		<-r.dropTokens
+	})
+	for sleepCount := 0; sleepCount < 2; {
+		select {
+		case <-dropped:
+			return true
+		case <-time.After(lockCheckInterval):
+		}
+		// Without that file, the drop is awaited.
+		function, _ := os.ReadFile(fmt.Sprintf("/proc/%v/wchan", threadPath.Load()))
+		if sleepCount++; !strings.Contains(string(function), "folio") {
+			sleepCount = 0
+		}
+	}
+	return false
+}

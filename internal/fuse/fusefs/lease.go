@@ -1,0 +1,147 @@
+package fusefs
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/cacheguard"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
+)
+
+// The server stops waiting for a push when the mount's lease has ended. By then package cacheguard has revoked the open
+// files: it has dropped their pages and raised their sizes, so that each transfer and page fault sends a READ. That waits for restoreFile.
+
+const (
+	renewalAge         = coherence.PushLeaseDuration / 5
+	leaseCheckInterval = renewalAge / 4
+)
+
+// ExtendLease implements fsclient.KernelCache.
+func (fs *fileSystem) ExtendLease(leaseAge time.Duration) { fs.guard.ExtendLease(leaseAge) }
+
+// keepLease renews the lease while a file is open.
+func (fs *fileSystem) keepLease(ctx context.Context) {
+	for contexttime.Sleep(ctx, leaseCheckInterval) {
+		if fs.readableCount.Load() > 0 && fs.guard.GetLeaseAge() > renewalAge {
+			_ = fs.client.RenewLease(ctx) // Without a renewal, the guard revokes the files.
+		}
+	}
+}
+
+// updateGuard follows each change of n.opens.
+//
+// A file that is open with O_RDWR is not guarded, because a drop loses the data of a direct read into its mapping. The size of
+// any other with a writer is not raised, because it is the offset of an append. A running program excludes the writers.
+func (fs *fileSystem) updateGuard(n *node) (err error) {
+	n.opensMutex.Lock()
+	defer n.opensMutex.Unlock()
+	needsGuard := slices.ContainsFunc(n.opens, func(open *openFile) bool { return open.isReadable && !open.isExecution }) &&
+		!slices.ContainsFunc(n.opens, (*openFile).canDirtyPages)
+	p := &n.pages
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.guarded != nil && !needsGuard {
+		p.recordRevocation(p.guarded.Release())
+		p.guarded = nil
+	} else if p.guarded == nil && needsGuard {
+		p.guarded, err = fs.guard.AddFile(n.id, p.sizes.valid)
+	}
+	if p.guarded == nil {
+		return err
+	}
+	if slices.ContainsFunc(n.opens, func(open *openFile) bool { return open.isWritable }) {
+		p.guarded.SetScope(cacheguard.ScopePages)
+	} else {
+		p.guarded.SetScope(cacheguard.ScopePagesAndSize)
+	}
+	return nil
+}
+
+// recordRevocation requires the mutex. The child that lowers the size again must not give the kernel the old one.
+func (p *pageContents) recordRevocation(wasRaised bool) {
+	if wasRaised {
+		p.raiseMaxSize(cacheguard.RevokedSize)
+		p.sizes.announced = max(p.sizes.announced, p.sizes.observed)
+	}
+}
+
+// setValidSize requires the mutex.
+func (p *pageContents) setValidSize(size uint64) {
+	if p.sizes.valid = size; p.guarded != nil {
+		p.guarded.SetValidSize(size)
+	}
+}
+
+// getFence returns nil unless the file is guarded and not revoked.
+func (p *pageContents) getFence() (fence *atomic.Uint32, revocationCount uint64, isRevoked bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.guarded != nil {
+		fence = p.guarded.GetFence()
+	}
+	return fence, p.revocationCount, p.guarded != nil && fence == nil
+}
+
+// rearmGuard does nothing if revokeFile has run since getFence returned revocationCount.
+func (p *pageContents) rearmGuard(revocationCount uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.guarded != nil && p.guarded.GetFence() == nil && p.revocationCount == revocationCount {
+		p.recordRevocation(p.guarded.Rearm())
+	}
+}
+
+// revokeFile replaces a push that takes too long. It reports whether the guard has revoked the file.
+func (p *pageContents) revokeFile(ctx context.Context) bool {
+	p.mutex.Lock()
+	if p.guarded == nil {
+		p.mutex.Unlock()
+		return false
+	}
+	p.revocationCount++
+	awaitEnd := p.guarded.StartRevocation()
+	p.mutex.Unlock()
+	return awaitEnd(ctx)
+}
+
+// restoreFile returns once the file is not revoked. The kernel's size can then be too large, as after a truncate.
+func (fs *fileSystem) restoreFile(ctx context.Context, n *node) (*atomic.Uint32, error) {
+	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, leaseCheckInterval) {
+		fence, revocationCount, isRevoked := n.pages.getFence()
+		if !isRevoked {
+			return fence, nil
+		}
+		if !contexttime.Sleep(ctx, delay) {
+			return nil, ctx.Err()
+		}
+		if err := fs.client.RenewLease(ctx); err != nil {
+			return nil, err
+		}
+		if _, err := fs.client.GetAttributes(ctx, n.handle); err != nil {
+			return nil, err
+		}
+		if n.observeSize(); fs.guard.HasLease() {
+			n.pages.rearmGuard(revocationCount)
+		}
+	}
+}
+
+// fenceReply starts a request whose reply would be wrong after a revocation: a fill, or the GETATTR of a read or of SEEK_END.
+func (fs *fileSystem) fenceReply(ctx context.Context, n *node, requestID uint64) error {
+	fence, err := fs.restoreFile(ctx, n)
+	if fence != nil {
+		fs.connection.FenceReply(requestID, fence)
+	}
+	return err
+}
+
+// undoRevokedSize precedes the reply to a writable open, whose appends would start at that size.
+func (fs *fileSystem) undoRevokedSize(ctx context.Context, n *node) error {
+	if n.pages.getSizes().max < cacheguard.RevokedSize {
+		return nil
+	}
+	return fs.lowerKernelSize(ctx, n)
+}

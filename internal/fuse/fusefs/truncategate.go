@@ -1,0 +1,135 @@
+package fusefs
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
+)
+
+// After a truncate, a short fill waits for the child that lowers the kernel's size, and that child for the inode's lock. If a write, truncate
+// or fallocate holds the lock and waits for the fill's page, only an error ends the deadlock. So the lock is borrowed before the truncate.
+
+const (
+	// announcementDelay is the time after which an announcement is answered as pending. The holder of the lock can be waiting for the next callback.
+	announcementDelay = 5 * time.Millisecond
+	// sessionCheckInterval is how often a gate checks whether the end of its announcement can still arrive.
+	sessionCheckInterval = 100 * time.Millisecond
+)
+
+// truncateGate holds the inode's lock while a truncate that does not hold it is in progress: that of another host, or an open with O_TRUNC.
+// The lender is a SETATTR, whose reply then gives the kernel the new size. The zero value is ready for use.
+type truncateGate struct {
+	mutex sync.Mutex
+	// An announcement is in progress while announcedID exceeds endedID. It arrived after recoveryCount lost sessions.
+	announcedID, endedID, recoveryCount uint64
+	localTruncateCount                  int
+	// loan is nil unless a truncate is in progress. ready is closed when it is granted, or cannot be.
+	loan  *lockLoan
+	ready chan struct{}
+}
+
+// needsTruncateGate is false if no fill can wait, or if the kernel keeps its size; see publishTruncate.
+func (n *node) needsTruncateGate() bool { return n.readerCount.Load() > 0 && !n.mayOnlyBeMapped() }
+
+// updateGate applies change, and then requests or returns the loan. The result is nil if there is none to wait for.
+func (fs *fileSystem) updateGate(n *node, change func(*truncateGate)) (ready <-chan struct{}) {
+	g := &n.truncateGate
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	change(g)
+	switch hasTruncate := g.announcedID > g.endedID || g.localTruncateCount > 0; {
+	case hasTruncate && g.loan == nil && n.needsTruncateGate():
+		g.loan, g.ready = n.inodeLock.requestLoan(childHolder, settingHolder), make(chan struct{})
+		go fs.obtainLoan(n, g.loan, g.ready)
+		go fs.watchSession(n, g.loan)
+	case !hasTruncate && g.loan != nil:
+		n.inodeLock.returnLoan(g.loan)
+		g.loan, g.ready = nil, nil
+	}
+	return g.ready
+}
+
+// obtainLoan gives up if no child can reach the file, or can take its lock, as on a read-only mount.
+func (fs *fileSystem) obtainLoan(n *node, loan *lockLoan, ready chan<- struct{}) {
+	defer close(ready)
+	childEnd := make(chan struct{})
+	if !isClosed(loan.granted) {
+		go func() {
+			defer close(childEnd)
+			_ = fs.pathCalls.RunCall(context.Background(), pathcall.SendSetAttr, fs.getPrivatePath(n)) // A success follows the grant.
+		}()
+	}
+	select {
+	case <-loan.granted:
+	case <-childEnd:
+	}
+}
+
+// watchSession ends an announcement whose session is lost.
+func (fs *fileSystem) watchSession(n *node, loan *lockLoan) {
+	for {
+		select {
+		case <-loan.returned:
+			return
+		case <-time.After(sessionCheckInterval):
+		}
+		fs.updateGate(n, func(g *truncateGate) {
+			if g.recoveryCount != fs.client.CountRecoveries() {
+				g.announcedID = 0
+			}
+		})
+	}
+}
+
+// handleAnnouncement reports whether the other host must still wait.
+func (fs *fileSystem) handleAnnouncement(n *node, truncateID uint64) (isPending bool) {
+	ready := fs.updateGate(n, func(g *truncateGate) {
+		g.announcedID, g.recoveryCount = max(g.announcedID, truncateID), fs.client.CountRecoveries()
+	})
+	if ready == nil {
+		return false
+	}
+	select {
+	case <-ready:
+		return false
+	case <-time.After(announcementDelay):
+		return true
+	}
+}
+
+// endAnnouncement lets the lender go on, which gives the kernel the size that the client knows by then.
+func (fs *fileSystem) endAnnouncement(n *node, truncateID uint64) {
+	fs.updateGate(n, func(g *truncateGate) { g.endedID = max(g.endedID, truncateID) })
+}
+
+// beginLocalTruncate precedes an open with O_TRUNC. Call end after it, and after an error.
+func (fs *fileSystem) beginLocalTruncate(ctx context.Context, n *node) (end func(), err error) {
+	if ready := fs.updateGate(n, func(g *truncateGate) { g.localTruncateCount++ }); ready != nil {
+		err = awaitClose(ctx, ready)
+	}
+	return func() { fs.updateGate(n, func(g *truncateGate) { g.localTruncateCount-- }) }, err
+}
+
+// awaitAnnouncedTruncates turns a settingHolder into a resizingHolder, once the truncates that have borrowed its lock have ended.
+func (n *node) awaitAnnouncedTruncates(ctx context.Context) error {
+	l := &n.inodeLock
+	for {
+		l.mutex.Lock()
+		loans := l.grantedLoans
+		if l.grantedLoans = nil; len(loans) == 0 {
+			n.writeCount.Add(1)
+			l.activity.holder = resizingHolder
+			l.announceChange()
+			l.mutex.Unlock()
+			return nil
+		}
+		l.mutex.Unlock()
+		for _, loan := range loans {
+			if err := awaitClose(ctx, loan.returned); err != nil {
+				return err
+			}
+		}
+	}
+}
