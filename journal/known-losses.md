@@ -3,7 +3,7 @@
 The README of ca1c134a listed 20 rows of lost data and 16 of wrong answers. Without a [fault model](../docs/guarantees.md#fault-model) it could not tell
 a bug from a limit, and fixes that avoided format changes had become chains of special cases. This table gives each row's outcome, by its line in that README.
 
-Rows 51, 54, 76 and 81 are partly open. Independent checks of the fixes found regressions, some of which are [open](../docs/known-issues.md#open-issues) too:
+Row 54 is partly open. Independent checks of the fixes found regressions, some of which are [open](../docs/known-issues.md#open-issues) too:
 see the checks of [the Linux modes](linux-modes-check.md), [the mounts](mount-check.md) and [the servers](fault-check-of-witnesses-and-undo.md).
 Most of the repeated runs below precede the fixes of those regressions.
 
@@ -11,7 +11,7 @@ Most of the repeated runs below precede the fixes of those regressions.
 |---|---|---|---|---|---|
 | 50 | FUSE: a direct read into a mapping is lost | Fixed; remainder is a limit | O_RDWR is cached, and an unlock drops nothing. Untraced O_DIRECT or O_RDWR+O_APPEND reads into a mapping can still be lost. | read-with-reused-ring-entry-is-lost 3/3, push-loses-direct-read 3/3; invalidate_inode_pages2_range ignores pins (untraced-direct-read-is-lost) | [cached-read-write-opens](cached-read-write-opens.md) |
 | 51 | Unlocked Linux appends, and untraced `RWF_APPEND`, overwrite | Limit (Linux) | Linux part: the offset comes from the cached size, and WRITE has no append flag | `linux/unlocked-append-overwrites-other-host` fails alike on knfsd, in every CI run | [relayed-linux-hosts](relayed-linux-hosts.md) |
-| 51 | Unlocked Linux appends, and untraced `RWF_APPEND`, overwrite | Partly open (FUSE) | Push, and EINTR for an ambiguous write. Open: racing untraced RWF_APPEND after O_TRUNC. Limit: races with a truncate or zeros. | untraced-append-overwrites 3/3; racing-appends-overwrite 3/3 on 7.3, 6.1, 6.12; fuse_write_flags; open: untraced-append-after-truncating-open-overwrites | [cached-read-write-opens](cached-read-write-opens.md) |
+| 51 | Unlocked Linux appends, and untraced `RWF_APPEND`, overwrite | Fixed (FUSE); remainder is a limit | Push, and EINTR for an ambiguous write, also after O_TRUNC. Limit: races with a truncate or zeros. | untraced-append-overwrites, racing-appends-overwrite, untraced-append-after-truncating-open-overwrites; fuse_write_flags | [cache-guard](cache-guard.md) |
 | 52 | Linux: a locked append beside the close of a replaced link | Fixed | Size refresh before the lock; one more reopen if a temporary link can exist | linux/local-close-lets-locked-append-overwrite: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed at least 1 of 1 on each | [linux-size-refresh](linux-size-refresh.md) |
 | 53 | Linux: a header write after a lock | Fixed | The lock is reserved while the host reopens the file and gets its size | Its 7 scripts: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed at least 1 of 1 on each | [linux-size-refresh](linux-size-refresh.md) |
 | 54 | Linux: an old size beside a rename, unlink or xattr change | Partly open | Two reopens beside a rename, unlink or xattr change. Under another file's lock the attribute barrier stays, as in ca1c134a | Its 6 scripts: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed at least 1 of 1 on each. linux/lock-file-lets-append-overwrite 9 of 9; with CALL=setxattr it loses 1-9 of 200 (ca1c134a 2-4; knfsd was run only with a rename, and lost 99) | [linux-size-refresh](linux-size-refresh.md) |
@@ -31,12 +31,12 @@ Most of the repeated runs below precede the fixes of those regressions.
 | 68 | A cut-off writer's quota | Limit | Clear EDQUOT for an unsaved write | Strict: TestUnsavedWriteLosesItsQuotaAfter* (2 tests) | [cutoff-loses-quota-reservation](cutoff-loses-quota-reservation.md) |
 | 69 | Copied zeros give `EIO` | Fixed | The copy stores its progress in the target's header (current prefix); the MDS serves that prefix, holes and reused targets included | TestCopiedZerosSurviveLossOfCompleteMirror, TestCopyIntoFormerMirrorSurvivesLossOfCompleteMirrors: 3 of 3 each | [current-prefix](current-prefix.md) |
 | 75 | Linux: zeros without `sync` | Limit | Linux writes back ranges in any order, and ignores a smaller size while it has a dirty page | `linux/partial-write-back-shows-zeros`, `linux/dirty-page-hides-truncate`: the same 65,536 and 4,096 zeros on knfsd | [relayed-linux-hosts](relayed-linux-hosts.md) |
-| 76 | FUSE: zeros after a truncate | Partly open | Push, and the end page is dropped before the size falls. Open: zeros beside an O_RDWR extender and remote truncates. Limit: a preempted reader (filemap_read). | truncate-zeroes-spliced-page, sendfile-beside-read-writer-gives-zeros 3/3 on 7.3, 6.1, 6.12; read-only-mount-keeps-size-after-truncate, late-raise-exposes-short-fill 3/3; open: read-beside-cached-write-gives-zeros | [pushed-file-versions](pushed-file-versions.md) |
+| 76 | FUSE: zeros after a truncate | Fixed; remainder is a limit | Push; the end page is dropped before the size falls; a truncate waits until each mount holds its writes back. Limit: a preempted reader (filemap_read). | truncate-zeroes-spliced-page, sendfile-beside-read-writer-gives-zeros, read-beside-cached-write-gives-zeros, truncate-overtakes-cached-write | [cache-guard](cache-guard.md) |
 | 77 | Linux: a quota is exceeded | Fixed | With linux-sync no exemption; a recall sends the refused write through the MDS, which gives EDQUOT. A host that has lost linux-sync and has not mounted again keeps the exemption | Its 4 scripts, direct: 3 of 3 on each of 6.1 and 6.12 | [linux-sync-hosts](linux-sync-hosts.md) |
 | 78 | Linux: an exit during a reclaim | Fixed | A relayed flush needs no layout, so an exiting process waits for it | `linux/exit-during-reclaim-skips-flush`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 79 | Linux: `ftruncate` to the cached size | Fixed under a lock; limit without one | Size refresh. Without a lock, nfs_setattr sends no size | linux/locked-truncate-does-nothing: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed at least 1 of 1 on each | [linux-size-refresh](linux-size-refresh.md) |
 | 80 | Linux: an open beside a writer | Limit | Linux defers the invalidation while it has the file open for writing | `linux/open-beside-writer-shows-old-pages` fails alike on knfsd | [relayed-linux-hosts](relayed-linux-hosts.md) |
-| 81 | FUSE: a transfer misses an append | Partly open | Push. Open: a paused or cut-off mount, one in its own change of the file, or one that maps it through O_RDWR (truncates). | transfer-misses-new-append 3/3 on 7.3, 6.1, 6.12; open: transfer-on-paused-mount-ends-early | [pushed-file-versions](pushed-file-versions.md) |
+| 81 | FUSE: a transfer misses an append | Fixed; remainder is a limit | Push; a guard revokes a silent mount; fsync waits for a pending push. Limits: a silent host that has the file open for writing; a host that stores to a mapping; a direct Linux write before its fsync or close. | transfer-misses-new-append, transfer-on-paused-mount-ends-early, silent-mount-keeps-old-pages, transfer-beside-local-writer-misses-change, linux/fuse-transfer-misses-linux-append | [cache-guard](cache-guard.md) |
 | 82 | Linux: a restart during a rename | Limit | The name is absent between Linux's two RENAMEs | `linux/restart-in-linux-rename-hides-target`: 4 `ENOENT` on knfsd, 2 direct, 5 relayed | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 83 | A restore prefers a stale mirror | Fixed | The header records the epoch at which the object was last a complete mirror; restore takes the highest | operator/restore-prefers-stale-to-repaired-mirrors: 3 of 3; TestPrefixesDecideBetweenObjects | [current-prefix](current-prefix.md) |
 | 84 | FUSE: a directory lock | Limit | No request | fuse_dir_operations has neither lock nor flock (6.12) | [known-issues](../docs/known-issues.md) |

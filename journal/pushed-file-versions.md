@@ -50,3 +50,4 @@ Those got one callback each, and none had to fetch the version. The writer waits
 A mount that is silent for 2 s, cut off or reconnecting gets the push later. Its transfers use the old size until then (`client/transfer-on-paused-mount-ends-early`).
 A fix seems possible: when a lease of under 2 s ends, a second process drops the pages of every open file and raises its size, so that each transfer sends a READ.
 That was not built. Every mount with an open file would renew each second, each longer MDS outage would empty the caches, and every size would have to be lowered again.
+It [was built later](cache-guard.md).

@@ -18,3 +18,5 @@ A page fault turns it into SIGBUS. A successful reply would let other readers ge
 | 573aadc, whose reads [can return zeros](read-beside-truncate-gives-zeros.md) instead | 0 of 1 | 0 |
 
 The independent test got SIGBUS in 3 of 3 runs, one of them on 6.12, and `EINTR` for 9% of the reads of a stress test with `fallocate`.
+
+**Fixed later** by [lending the lock of a SETATTR](cache-guard.md#truncates).

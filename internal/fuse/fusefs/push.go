@@ -84,7 +84,9 @@ func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVers
 		return false
 	case version.Kind == coherence.PushAnnouncement:
 		return fs.handleAnnouncement(n, version.TruncateID)
-	case version.Kind == coherence.PushConfirmation:
+	case version.Kind == coherence.PushResizeConfirmation && n.hasLocalResize(), version.Kind == coherence.PushGrantConfirmation && n.hasLocalChange():
+		return false
+	case version.Kind != coherence.PushChange:
 		return n.pushes.isPending(version.Change)
 	}
 	// The other files share the mount's one callback.
@@ -119,6 +121,11 @@ func (n *node) runBesideLocalChanges(ctx context.Context, work func()) (ended <-
 		}
 		return workEnd
 	}
+}
+
+func (n *node) hasLocalResize() bool {
+	activity, _ := n.inodeLock.watchActivity()
+	return activity.holder == settingHolder || activity.holder == resizingHolder
 }
 
 func (n *node) hasLocalChange() bool {
@@ -168,7 +175,7 @@ func (fs *fileSystem) adoptVersion(ctx context.Context, n *node, version coheren
 	}
 	if version.Change == 0 {
 		defer time.AfterFunc(fetchTimeout, func() {
-			if version.StartOffset >= version.EndOffset || n.pages.revokeFile(ctx) || n.readWriterCount.Load() > 0 || n.readerCount.Load() == 0 {
+			if version.StartOffset >= version.EndOffset || n.pages.revokeFile(ctx) || n.pushes.isStalled.Load() || n.readerCount.Load() == 0 {
 				markRevoked()
 			}
 		}).Stop()

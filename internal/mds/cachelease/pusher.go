@@ -74,7 +74,7 @@ type pushKey struct {
 
 func newPushKey(version coherence.FileVersion) pushKey {
 	key := pushKey{file: version.File, kind: version.Kind}
-	if version.Kind == coherence.PushConfirmation {
+	if version.Kind != coherence.PushChange {
 		key.confirmedChange = version.Change
 	}
 	return key

@@ -24,6 +24,8 @@ type plannedPush struct {
 	clients []clientstate.Key
 	// isAwaited means that the reply confirms the change, and so must follow the push.
 	isAwaited bool
+	// isResize means that the change is a truncate or an allocation, which no fsync or close need follow.
+	isResize bool
 	// mayMissReceiver means that a mount that has not reclaimed its opens may have the file open.
 	mayMissReceiver bool
 }
@@ -81,6 +83,7 @@ func (c *compound) planPush(arguments nfs4.Args) {
 		// This order misses no mount that completes its reclaim in between.
 		planned.isAwaited, planned.mayMissReceiver = true, c.mayMissReceiver(file)
 		planned.clients = c.opens.ListOtherPushReceivers(c.client, file)
+		planned.isResize = arguments.Opcode() == nfs4.OpSetAttr || arguments.Opcode() == nfs4.OpAllocate
 	}
 	if len(planned.clients) == 0 && !planned.mayMissReceiver {
 		return
@@ -115,19 +118,31 @@ func (c *compound) deliverPushes() {
 }
 
 // awaitPush follows the first answers to a push. A receiver can be waiting for the writer's layout, which that returns only
-// after this reply. So the wait is left to the writer's fsync or close, if it understands a reminder. A truncate has neither.
+// after this reply. So the wait is left to the writer's fsync or close, if it understands a reminder.
 func (c *compound) awaitPush(planned plannedPush, outcome cachelease.Outcome) {
 	if outcome == cachelease.Applied && !planned.mayMissReceiver {
 		return
 	}
-	version, sufficientOutcome := planned.version, cachelease.Applied
-	if c.profile.Has(clientstate.UsesWriteBack) {
-		if c.sendReminder(version) == nil && version.EndOffset != math.MaxInt64 {
+	confirmation := coherence.FileVersion{File: planned.version.File, Kind: coherence.PushConfirmation, Change: planned.version.Change}
+	sufficientOutcome := cachelease.Applied
+	if planned.isResize {
+		confirmation.Kind = coherence.PushResizeConfirmation
+	} else if c.profile.Has(clientstate.UsesWriteBack) {
+		if c.sendReminder(planned.version) == nil {
 			return
 		}
 		sufficientOutcome = cachelease.Pending
+	} else if c.layouts.HasUnfinishedWrites(confirmation.File) {
+		confirmation.Kind = coherence.PushGrantConfirmation
 	}
-	for c.askForConfirmation(version.File, version.Change) > sufficientOutcome && contexttime.Sleep(c.ctx, maxPushPollInterval/10) {
+	askAgain := func() cachelease.Outcome {
+		if outcome := c.askForConfirmation(confirmation); outcome > sufficientOutcome {
+			return outcome
+		}
+		return cachelease.Applied
+	}
+	for repeatUntilApplied(c.ctx, askAgain) != nil && c.ctx.Err() == nil {
+		c.logger.Debug("a change is waiting for a push", "file", confirmation.File)
 	}
 }
 
@@ -138,12 +153,11 @@ func (c *compound) sendReminder(version coherence.FileVersion) error {
 	return err
 }
 
-func (c *compound) askForConfirmation(file object.FileID, change uint64) cachelease.Outcome {
-	if c.mayMissReceiver(file) {
+func (c *compound) askForConfirmation(confirmation coherence.FileVersion) cachelease.Outcome {
+	if c.mayMissReceiver(confirmation.File) {
 		return cachelease.Undelivered
 	}
-	confirmation := coherence.FileVersion{File: file, Kind: coherence.PushConfirmation, Change: change}
-	return c.pusher.PushVersion(c.opens.ListOtherPushReceivers(c.client, file), confirmation).AwaitOutcome()
+	return c.pusher.PushVersion(c.opens.ListOtherPushReceivers(c.client, confirmation.File), confirmation).AwaitOutcome()
 }
 
 // confirmPushes executes AWAIT_PUSHES.
@@ -152,7 +166,8 @@ func (c *compound) confirmPushes(args *nfs4.AwaitPushesArgs) error {
 	if err != nil {
 		return err
 	}
-	return repeatUntilApplied(c.ctx, func() cachelease.Outcome { return c.askForConfirmation(file, args.Change) })
+	confirmation := coherence.FileVersion{File: file, Kind: coherence.PushConfirmation, Change: args.Change}
+	return repeatUntilApplied(c.ctx, func() cachelease.Outcome { return c.askForConfirmation(confirmation) })
 }
 
 // repeatUntilApplied gives NFS4ERR_DELAY after coherence.PushTimeout.

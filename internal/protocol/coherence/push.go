@@ -28,6 +28,10 @@ const (
 	PushChange PushKind = iota
 	// PushConfirmation is pending while the client is still applying a version up to Change.
 	PushConfirmation
+	// PushResizeConfirmation is that of a truncate. It does not wait behind the client's own truncate, which would wait for it in turn.
+	PushResizeConfirmation
+	// PushGrantConfirmation is that of a Linux host with a layout. It does not wait behind any change of the client, which needs that layout.
+	PushGrantConfirmation
 	// PushAnnouncement precedes the truncate with TruncateID. It is pending until the client holds its own changes back.
 	PushAnnouncement
 	// PushReminder tells a writer that the reply to its change will precede the end of the pushes. It must send AWAIT_PUSHES.

@@ -1,0 +1,45 @@
+# A guard for silent mounts, and waits without guesses
+
+**Problem.** [Pushes](pushed-file-versions.md) left three kinds of wrong results. Each came from a wait that ended by a timer or was skipped: for a silent mount,
+for a mount in its own change, and for the [announcement of a truncate](cached-read-write-opens.md).
+
+## Silent mounts
+
+| Option | Result |
+|---|---|
+| The MDS waits until the mount answers | Not built. A dead reader would block writers for its whole lease of 90 s, and its kernel would still be wrong afterwards. |
+| No page cache | Not built. `generic_copy_file_checks` and page faults still use the kernel's size. |
+| A second process revokes (chosen) | `client/silent-mount-keeps-old-pages` covers a pause, a pause across an MDS restart, and SIGKILL. |
+
+- **No new message.** Every RENEW_CACHE also renews this lease, and the MDS refuses it while a callback has failed. The lease is 5 s, because one of 2 s would empty every cache in a slow failover.
+- **Replies in flight.** A mount can stop between its check and its `write` to the device. A short READ would then expose zeros below the raised size, and `SEEK_END` would return 2^62.
+  The reply's error number is therefore read from shared memory. `FUSE_NOTIFY_RESEND` needs Linux 6.9, and would repeat changes too.
+- **Locked pages.** A drop stops at the first page with an unanswered READ, which a paused mount usually has. The guard splits the range whenever a thread sleeps for a page.
+- **A cloned descriptor.** With a shared one, the requests of a killed mount would never end, and nor would the guard's threads that wait for their pages.
+- **Restarts.** Waiting 5 s in every save while any mount is dead would multiply the restart stall by 30. The MDS instead records which clients are mounts, and which writers share their file with one.
+
+A file that the silent host has open for writing is not fully revoked. The kernel has one size for transfers and appends, and a drop loses a direct read into a mapping,
+whose pins last as long as the pause. Either would turn a plain MDS outage into a loss.
+
+## A mount in its own change
+
+The push was skipped because of a cycle: A's commit waits for B's push, that for B's write, and that for A's layout. Only `fsync` and `close` need the push, so the commit now
+returns, and a reminder makes those calls wait. A second request after every commit would have cost a round trip whenever a file has a reader.
+
+A Linux host's push has no size, and fetching it can wait for that host. After 20 ms the mount revokes the file instead, so Linux's LAYOUTCOMMIT and CLOSE can wait.
+`linux/fuse-transfer-misses-linux-append` missed 1 of 20 appends before. Its `write` and `fdatasync` reach only data servers. Covering them would mean no layouts for any file that a mount has open.
+
+## Truncates
+
+The announcement now lasts until every mount holds the inode's lock, and the hold until the version arrives or the session is lost. A timeout restarts the truncate.
+Two truncating hosts used to wait for each other, and both gave up. A SETATTR in progress now lends its lock, because its reply sets the size anyway.
+
+The zeros of `client/read-beside-cached-write-gives-zeros` reached from the truncated size to the end of that page, which is the first part of a split write.
+By that shape they were a real hole: the recall was deferred for only 1 s. That deferral is gone, and a first part that was cut is written again.
+A raise that stops waiting for a lowering reply now fails the endangered fill.
+
+**A wrong guess.** A truncate first returned once its push was merely pending. At 300 ms of latency, `client/msync-during-truncated-page-drop-loses-store` got SIGBUS.
+
+## Untraced appends after `O_TRUNC`
+
+The WRITE of such an append equals that of `echo >` byte for byte, so one of the two must get an error when hosts race. Both now get `EINTR`, as without `O_TRUNC`.
