@@ -133,7 +133,8 @@ func (c *compound) awaitPush(planned plannedPush, outcome cachelease.Outcome) {
 		}
 		sufficientOutcome = cachelease.Pending
 	} else if c.layouts.HasUnfinishedWrites(confirmation.File) {
-		confirmation.Kind = coherence.PushGrantConfirmation
+		// The change attribute does not count those writes yet.
+		confirmation.Kind, confirmation.Change = coherence.PushGrantConfirmation, confirmation.Change+1
 	}
 	askAgain := func() cachelease.Outcome {
 		if outcome := c.askForConfirmation(confirmation); outcome > sufficientOutcome {
