@@ -125,14 +125,15 @@ func (c *compound) awaitPush(planned plannedPush, outcome cachelease.Outcome) {
 	}
 	confirmation := coherence.FileVersion{File: planned.version.File, Kind: coherence.PushConfirmation, Change: planned.version.Change}
 	sufficientOutcome := cachelease.Applied
-	if planned.isResize {
+	switch {
+	case planned.isResize:
 		confirmation.Kind = coherence.PushResizeConfirmation
-	} else if c.profile.Has(clientstate.UsesWriteBack) {
+	case c.profile.Has(clientstate.UsesWriteBack):
 		if c.sendReminder(planned.version) == nil {
 			return
 		}
 		sufficientOutcome = cachelease.Pending
-	} else if c.layouts.HasUnfinishedWrites(confirmation.File) {
+	case c.layouts.HasUnfinishedWrites(confirmation.File):
 		// The change attribute does not count those writes yet.
 		confirmation.Kind, confirmation.Change = coherence.PushGrantConfirmation, confirmation.Change+1
 	}
