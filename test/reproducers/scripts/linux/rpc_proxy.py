@@ -30,6 +30,7 @@ class PartitionProxy:
         self.pattern = self.xid = None
         self.delivers_reply = False
         self.before_next_reply = None
+        self.blocks_later_replies = True
         self.held_pattern, self.is_reply_held, self.is_reply_released = None, threading.Event(), threading.Event()
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
@@ -38,11 +39,16 @@ class PartitionProxy:
         self.pattern, self.delivers_reply = pattern, delivers_reply
 
     @contextlib.contextmanager
-    def hold_reply(self, pattern):
+    def hold_reply(self, pattern, blocks_later_replies=True):
         """Delays the first reply that contains pattern until the end of the block. Yields the event of its arrival."""
-        self.held_pattern = pattern
+        self.blocks_later_replies, self.held_pattern = blocks_later_replies, pattern
         yield self.is_reply_held
         self.is_reply_released.set()
+
+    def send_after_release(self, host, record, send_mutex):
+        self.is_reply_released.wait()
+        with send_mutex:
+            host.sendall(record)
 
     def end_partition(self):
         connections, self.connections = self.connections, []
@@ -72,6 +78,7 @@ class PartitionProxy:
                 server.sendall(record)
 
     def forward_replies(self, host, server):
+        send_mutex = threading.Lock()
         with contextlib.suppress(OSError):
             for record in read_records(server):
                 callback, self.before_next_reply = self.before_next_reply, None
@@ -79,11 +86,16 @@ class PartitionProxy:
                     callback()
                 if self.held_pattern and self.held_pattern in record:
                     self.is_reply_held.set()
+                    if not self.blocks_later_replies:
+                        self.held_pattern = None
+                        threading.Thread(target=self.send_after_release, args=(host, record, send_mutex), daemon=True).start()
+                        continue
                     self.is_reply_released.wait()
                 is_delivered = not self.is_partitioned.is_set()
                 if record[4:8] == self.xid:
                     self.xid, is_delivered = None, self.delivers_reply
                     self.is_partitioned.set()
                 if is_delivered:
-                    host.sendall(record)
+                    with send_mutex:
+                        host.sendall(record)
         end_connection(host)
