@@ -167,6 +167,10 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			return nil, nfs4.ErrLayoutUnavailable
 		}
 		err = m.retryUntilAvailable(ctx, entry, func() error {
+			// A truncate has followed the caller's check of the cached size, so the request must be repeated.
+			if isLinux && !isInLinuxOpen && !hasLayoutStateID && m.awaitOpens() && m.opens.HasOutdatedSize(client, file) {
+				return nfs4.ErrDelay
+			}
 			if len(entry.File.Mirrors) == 0 && !entry.File.PlaceMirrors() {
 				return nfs4.ErrLayoutUnavailable
 			}

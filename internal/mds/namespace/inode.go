@@ -80,6 +80,8 @@ type Inode struct {
 	// Verifier identifies the exclusive create that made a regular file, if HasVerifier is set.
 	Verifier    [8]byte
 	HasVerifier bool
+	// WasShortened means that a truncate has ever lowered Size, so that a client may have a larger one from before a restart.
+	WasShortened bool
 	// Parent is the directory of one link, and cookie that link's position in it. Parent is 0 after
 	// that link is removed, so it is always set only for a directory.
 	Parent object.FileID
@@ -118,8 +120,14 @@ const (
 	hasHistoryFlag        FileType = 1 << 16
 )
 
+// wasShortenedFlag in the stored type is Inode.WasShortened.
+const wasShortenedFlag FileType = 1 << 23
+
 func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	storedType := r.Type
+	if r.WasShortened {
+		storedType |= wasShortenedFlag
+	}
 	if r.quota.id != 0 {
 		storedType |= hasQuotaFlag
 	}
@@ -156,6 +164,7 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 		r.NameRemovalCount = 0
 		r.holeBytes, r.trailingHoleBytes = 0, 0
 		r.quota = quotaCharge{}
+		r.Type, r.WasShortened = r.Type&^wasShortenedFlag, storedType&wasShortenedFlag != 0
 		r.trashCount = 0
 		r.AttributeEpoch, r.SetIDEpoch = 0, 0
 		r.CommittedWrite = object.WritePosition{}

@@ -51,9 +51,6 @@ func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkCachedSize(file, args.StateID); err != nil {
-		return nil, err
-	}
 	// A relayed host gets no layouts, so only this covers its files that stay open for days.
 	if err := c.recordAccess(file); err != nil {
 		return nil, err
@@ -66,7 +63,18 @@ func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
 		return nil, nfs4.ErrDelay
 	}
 	data, eof, err := c.layouts.Read(c.newIOContext(), c.client, file, args.Offset, buffer)
-	return &nfs4.ReadResult{EOF: eof, Data: data}, err
+	if err != nil {
+		return nil, err
+	}
+	// The check follows the read, which can have waited for a truncate. The file can also have grown again since.
+	maxSize := uint64(object.MaxLength)
+	if eof {
+		maxSize = args.Offset + uint64(len(data))
+	}
+	if err := c.checkCachedSize(file, args.StateID, maxSize); err != nil {
+		return nil, err
+	}
+	return &nfs4.ReadResult{EOF: eof, Data: data}, nil
 }
 
 // allocateReadBuffer waits for the memory of a READ, and returns nil if the connection ends first. A request

@@ -38,7 +38,7 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 		return nil, err
 	}
 	if args.IOMode == nfs4.IOModeRead {
-		if err := c.checkCachedSize(inode.ID, args.StateID); err != nil {
+		if err := c.checkCachedSize(inode.ID, args.StateID, inode.Size); err != nil {
 			return nil, err
 		}
 		// Read layouts expire within hours, so this covers a file that stays open for days.

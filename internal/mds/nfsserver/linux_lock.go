@@ -17,10 +17,7 @@ import (
 // acquireLock is openstate.Table.Lock, but first makes a Linux host fetch the size if it must. See package sizerefresh.
 func (c *compound) acquireLock(inode *namespace.Inode, request openstate.LockRequest) (nfs4.StateID, error) {
 	if request.NeedsCurrentSize = !request.IsReclaim && c.isCachedByLinux(inode); request.NeedsCurrentSize {
-		request.Barriers = sizerefresh.Barriers{
-			OperationTime:        c.sizeRefreshes.GetOperationTime(c.client, inode.ID),
-			MayHaveTemporaryLink: mayHaveTemporaryLink(inode),
-		}
+		request.Barriers = c.getBarriers(inode)
 	}
 	for {
 		stateID, err := c.opens.Lock(request)
@@ -34,6 +31,10 @@ func (c *compound) acquireLock(inode *namespace.Inode, request openstate.LockReq
 		}
 		request.ConfirmedSize = &version
 	}
+}
+
+func (c *compound) getBarriers(inode *namespace.Inode) sizerefresh.Barriers {
+	return sizerefresh.Barriers{OperationTime: c.sizeRefreshes.GetOperationTime(c.client, inode.ID), MayHaveTemporaryLink: mayHaveTemporaryLink(inode)}
 }
 
 // confirmSize returns the size that the host is known to have, or the status that makes it repeat request.
@@ -81,14 +82,20 @@ func (c *compound) awaitCurrentSize(file object.FileID) (sizerefresh.Version, er
 // recordRevealedSize follows a GETATTR whose result has inode.Size.
 func (c *compound) recordRevealedSize(inode *namespace.Inode) {
 	version := sizerefresh.Version{Size: inode.Size, Change: inode.Change}
-	c.opens.RecordRevealedSize(c.client, inode.ID, version)
+	reply := openstate.ReplyBesideReads
+	if c.current.openCause == openedOnRequest {
+		reply = openstate.ReplyToReopen
+	} else if c.hasExecuted(nfs4.OpSetAttr) {
+		reply = openstate.ReplyToSetAttr
+	}
+	c.opens.RecordRevealedSize(c.client, inode.ID, version, reply)
 	switch c.current.openCause {
 	case openedByCreation:
 		c.opens.RecordOpenSize(c.client, inode.ID, c.current.stateID, time.Time{}, version)
 	case openedByCall:
 		c.opens.RecordOpenSize(c.client, inode.ID, c.current.stateID, c.startTime, version)
 	case openedOnRequest:
-		c.opens.RecordReopen(c.client, inode.ID, c.current.stateID, sizerefresh.Reopen{ArrivalTime: c.startTime, Version: version})
+		c.opens.RecordReopen(c.client, inode.ID, c.current.stateID, c.getBarriers(inode), sizerefresh.Reopen{ArrivalTime: c.startTime, Version: version})
 		c.sizeRefreshes.RecordReopen(time.Now(), c.client, inode.ID)
 	}
 }

@@ -40,8 +40,13 @@ func TestLinuxReaderOpensAFileAgainAfterATruncate(t *testing.T) {
 	require.Equal(t, nfs4.ErrBadStateID, reader.call(file, newLayoutGetOperation(opened.stateID, nfs4.IOModeRead)))
 
 	writer.mustCall(putFile(namespace.RootID), newRemoveOperation("log"))
-	reopened := reader.mustOpen(written.file, args)
-	require.EqualValues(t, 1, reopened.stateID.Sequence)
-	reader.mustCall(file, newOperation(&nfs4.GetAttrArgs{Mask: sizeMask}, new(nfs4.GetAttrResult)))
-	reader.mustCall(file, newLayoutGetOperation(reopened.stateID, nfs4.IOModeRead))
+	// Another thread can complete a read before the caller of this GETATTR has applied its reply.
+	getSize := newOperation(&nfs4.GetAttrArgs{Mask: sizeMask}, new(nfs4.GetAttrResult))
+	reader.mustCall(file, getSize)
+	require.Equal(t, nfs4.ErrBadStateID, reader.call(file, newReadOperation(opened.stateID, 1)))
+
+	var reopened nfs4.OpenResult
+	reader.mustCall(file, newOperation(args, &reopened), getSize)
+	require.EqualValues(t, 1, reopened.StateID.Sequence)
+	reader.mustCall(file, newLayoutGetOperation(reopened.StateID, nfs4.IOModeRead))
 }

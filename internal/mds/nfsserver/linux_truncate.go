@@ -4,20 +4,45 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// checkCachedSize precedes a read layout or a READ. Linux fills a short read with zeros up to its cached size, and
-// neither reply has attributes. After NFS4ERR_BAD_STATEID it opens the file again, gets the size, and repeats the request.
-func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID) error {
-	if !c.profile.Has(clientstate.CachesAttributes) || isLayoutStateID(stateID) || c.hasExecuted(nfs4.OpOpen) || !c.HasOutdatedSize(c.client, file) {
+// checkCachedSize precedes a read layout or the reply to a READ, for which file has had at most maxSize bytes.
+// Linux fills a short read with zeros up to its cached size, and neither reply has attributes.
+// After NFS4ERR_BAD_STATEID it opens the file again, gets the size, and repeats the request.
+func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID, maxSize uint64) error {
+	if !c.profile.Has(clientstate.CachesAttributes) || isLayoutStateID(stateID) || c.hasExecuted(nfs4.OpOpen) {
+		return nil
+	}
+	inode, err := c.namespace.GetInode(file)
+	if err != nil {
+		return err
+	}
+	size := min(inode.Size, maxSize)
+	status := c.opens.ExamineCachedSize(c.client, file, stateID, size, inode.WasShortened)
+	if !status.SendTime.IsZero() && c.skipsFlushInRecovery() && len(c.opens.ListWriteOpens(c.client)) > 0 {
+		// A recovery would make other hosts wait much longer, for the files that this one writes.
+		if !contexttime.Sleep(c.ctx, time.Until(status.SendTime.Add(sizerefresh.ReplyTimeout))) {
+			return nfs4.ErrDelay
+		}
+		c.opens.RecordAppliedSize(c.client, file, stateID, status.Sent)
+		status = c.opens.ExamineCachedSize(c.client, file, stateID, size, inode.WasShortened)
+	}
+	if status.HasEndedReopens {
+		c.sizeRefreshes.EndRecovery(time.Now(), c.client, file, c.sequence.HighestSlotID)
+	}
+	if !status.MayBeTooLarge {
 		return nil
 	}
 	if _, err := c.awaitCurrentSize(file); err != nil {
 		return err
 	}
-	c.sizeRefreshes.RecordOtherRecovery(time.Now(), c.client)
+	if !c.sizeRefreshes.AdmitRecovery(time.Now(), c.client, file) {
+		return errRetryAtOnce
+	}
 	c.recordStateRecovery(c.client, c.layouts.RecordStateRecovery)
 	if !c.opens.RequestReopen(c.client, file, stateID) {
 		return nil

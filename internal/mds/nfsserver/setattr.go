@@ -161,6 +161,7 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 	_, err = c.layouts.SetAttributes(ctx, c.client, file, size, c.addReplayRecord, func(inode *namespace.Inode) error {
 		err := c.namespace.ApplyAttributes(c.credentials, inode, changes)
 		if err == nil && size != nil && *size < inode.Size {
+			inode.WasShortened = true
 			c.opens.RecordTruncate(file, sizerefresh.Version{Size: inode.Size, Change: inode.Change})
 		}
 		return err

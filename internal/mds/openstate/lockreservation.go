@@ -64,12 +64,16 @@ func (t *Table) RecordResize(id object.FileID) {
 // RecordOpenSize records version, the size in the reply to the OPEN of a system call that returns stateID.
 // arrivalTime is zero if that OPEN has created the file, of which the client then has no older size.
 func (t *Table) RecordOpenSize(client clientstate.Key, id object.FileID, stateID nfs4.StateID, arrivalTime time.Time, version sizerefresh.Version) {
-	t.visitOpen(client, id, stateID, func(_ *file, o *open) { o.cachedSize.RecordOpen(arrivalTime, version) })
+	t.visitOpen(client, id, stateID, func(_ *file, o *open) {
+		o.cachedSize.RecordOpen(arrivalTime, version)
+		o.sizeBound.RecordOpen(version)
+	})
 }
 
 // RecordReopen is RecordOpenSize for the OPEN of a state recovery.
-func (t *Table) RecordReopen(client clientstate.Key, id object.FileID, stateID nfs4.StateID, reopen sizerefresh.Reopen) {
+func (t *Table) RecordReopen(client clientstate.Key, id object.FileID, stateID nfs4.StateID, barriers sizerefresh.Barriers, reopen sizerefresh.Reopen) {
 	t.visitOpen(client, id, stateID, func(f *file, o *open) {
+		o.sizeBound.RecordReopen(barriers, reopen)
 		for _, reservation := range f.reservations {
 			if reservation.open == o {
 				reservation.reopens = append(reservation.reopens, reopen)

@@ -2,6 +2,7 @@ package openstate
 
 import (
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
@@ -20,28 +21,93 @@ func (t *Table) RecordTruncate(id object.FileID, previous sizerefresh.Version) {
 	}
 }
 
+// SizeReply classifies a reply with a size by the time at which a Linux host applies it.
+type SizeReply int
+
+const (
+	// ReplyBesideReads is applied by a thread that does not exclude reads.
+	ReplyBesideReads SizeReply = iota
+	// ReplyToSetAttr is applied under the inode's lock, which excludes reads.
+	ReplyToSetAttr
+	// ReplyToReopen must be passed to RecordReopen too.
+	ReplyToReopen
+)
+
 // RecordRevealedSize records that client receives the size of a file.
-func (t *Table) RecordRevealedSize(client clientstate.Key, id object.FileID, version sizerefresh.Version) {
+func (t *Table) RecordRevealedSize(client clientstate.Key, id object.FileID, version sizerefresh.Version, reply SizeReply) {
 	t.visitHolder(client, id, func(_ *file, h *holder) {
-		if version.Change >= h.revealed.Change {
-			h.revealed = version
+		now := time.Now()
+		if version.Change >= h.revealed.Change && version != h.revealed {
+			h.revealed, h.revealTime = version, now
+		}
+		for _, o := range h.opens {
+			if reply == ReplyToSetAttr {
+				o.sizeBound.RecordApplied(version)
+			} else if reply == ReplyBesideReads || !o.isReopening {
+				o.sizeBound.RecordReply(now, version)
+			}
 		}
 	})
 }
 
-// HasOutdatedSize reports whether client has a file open, and may have cached a size above size from before a truncate.
-// Otherwise the call ends its reopens, because Linux reads again only after them.
+// HasOutdatedSize reports whether client has a file open, and has received no size since a truncate that may have left its cached one above size.
 func (t *Table) HasOutdatedSize(client clientstate.Key, id object.FileID, size uint64) (isOutdated bool) {
-	t.visitHolder(client, id, func(f *file, h *holder) {
-		previous := f.beforeTruncate.Load()
-		// A writer raises its cached size by itself.
-		isWriter := slices.ContainsFunc(h.opens, func(o *open) bool { return o.access&ShareWrite != 0 })
-		isOutdated = previous != nil && h.revealed.Change <= previous.Change && (isWriter || size < max(h.revealed.Size, previous.Size))
-		for _, o := range h.opens {
-			o.isReopening = o.isReopening && (isOutdated || o.isReopenRequested)
+	t.visitHolder(client, id, func(f *file, h *holder) { isOutdated = f.hasOutdatedSize(h, size) })
+	return isOutdated
+}
+
+func (f *file) hasOutdatedSize(h *holder, size uint64) bool {
+	previous := f.beforeTruncate.Load()
+	return previous != nil && h.revealed.MayExceed(size, *previous, h.hasWriteOpen())
+}
+
+func (h *holder) hasWriteOpen() bool {
+	return slices.ContainsFunc(h.opens, func(o *open) bool { return o.access&ShareWrite != 0 })
+}
+
+// CachedSizeStatus is the result of ExamineCachedSize.
+type CachedSizeStatus struct {
+	// MayBeTooLarge means that the host may add zeros to a read.
+	MayBeTooLarge bool
+	// Sent corrects the size once the host has applied the reply of SendTime. That time is zero without such a reply, and during reopens.
+	Sent     sizerefresh.Version
+	SendTime time.Time
+	// HasEndedReopens means that the call has ended the recovery that RequestReopen began.
+	HasEndedReopens bool
+}
+
+// ExamineCachedSize compares size with the size in the cache behind stateID. wasShortened is Inode.WasShortened.
+// If the cached size cannot be larger, the call ends the reopens, because Linux reads again only after them.
+func (t *Table) ExamineCachedSize(client clientstate.Key, id object.FileID, stateID nfs4.StateID, size uint64, wasShortened bool) (status CachedSizeStatus) {
+	t.visitOpen(client, id, stateID, func(f *file, o *open) {
+		h, previous := f.holderByClient[client], f.beforeTruncate.Load()
+		switch {
+		case f.hasOutdatedSize(h, size):
+			status.MayBeTooLarge = true
+		case o.sizeBound.IsRestored && wasShortened, previous != nil && o.sizeBound.MayExceed(size, *previous, h.hasWriteOpen()):
+			if status.MayBeTooLarge = true; !o.isReopening {
+				status.Sent, status.SendTime = h.revealed, h.revealTime
+			}
+		default:
+			for _, o := range h.opens {
+				status.HasEndedReopens = status.HasEndedReopens || o.isReopening && !o.isReopenRequested
+				o.isReopening = o.isReopenRequested
+			}
+			// The LOCK of a reservation ends its own recovery.
+			status.HasEndedReopens = status.HasEndedReopens && !slices.ContainsFunc(h.opens, func(o *open) bool { return o.isReopening }) &&
+				!slices.ContainsFunc(f.reservations, func(r *lockReservation) bool { return r.client == client })
 		}
 	})
-	return isOutdated
+	return status
+}
+
+// RecordAppliedSize records that the cache behind stateID has version, or a later one.
+func (t *Table) RecordAppliedSize(client clientstate.Key, id object.FileID, stateID nfs4.StateID, version sizerefresh.Version) {
+	t.visitOpen(client, id, stateID, func(f *file, o *open) {
+		h := f.holderByClient[client]
+		o.sizeBound.RecordApplied(version)
+		o.sizeBound.RecordReply(h.revealTime, h.revealed)
+	})
 }
 
 // RequestReopen reports whether there is an open behind stateID. That open then fails

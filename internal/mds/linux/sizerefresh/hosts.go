@@ -13,7 +13,7 @@ const (
 	// stepTimeout is how long a refresh delays the host's other requests while it awaits its own next one,
 	// which never comes if the process is killed. An early end costs only a further reopen.
 	stepTimeout = time.Second
-	// maxEntryCount exceeds the operations that all hosts send within replyTimeout.
+	// maxEntryCount exceeds the operations that all hosts send within ReplyTimeout.
 	maxEntryCount = 1 << 17
 )
 

@@ -10,8 +10,8 @@ package sizerefresh
 
 import "time"
 
-// replyTimeout exceeds the time from a reply until the host's calling thread has processed it.
-const replyTimeout = 2 * time.Second
+// ReplyTimeout exceeds the time from a reply until the host's calling thread has processed it.
+const ReplyTimeout = 2 * time.Second
 
 // Version is the size that a file has at the change attribute Change.
 type Version struct{ Size, Change uint64 }
@@ -30,7 +30,7 @@ type Barriers struct {
 
 // MayDiscard reports whether the host may discard the size in the reply to a request that arrived at arrivalTime.
 func (b Barriers) MayDiscard(arrivalTime time.Time) bool {
-	return b.OperationTime.After(arrivalTime.Add(-replyTimeout))
+	return b.OperationTime.After(arrivalTime.Add(-ReplyTimeout))
 }
 
 // CachedSize is what the server knows about the size in the cache behind one open. Its zero value knows nothing.

@@ -15,7 +15,7 @@ func TestRefreshNeedsOneMoreReopenThanBarriersCanDiscard(t *testing.T) {
 		expectedReopenCount int
 	}{
 		{"no operation", Barriers{}, 1},
-		{"old operation", Barriers{OperationTime: startTime.Add(-replyTimeout)}, 1},
+		{"old operation", Barriers{OperationTime: startTime.Add(-ReplyTimeout)}, 1},
 		{"recent operation", Barriers{OperationTime: startTime.Add(-time.Millisecond)}, 2},
 		{"operation after the first reopen", Barriers{OperationTime: startTime.Add(time.Millisecond)}, 3},
 		{"temporary link", Barriers{MayHaveTemporaryLink: true}, 2},
