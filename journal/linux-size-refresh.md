@@ -50,6 +50,8 @@ or an exiting thread that is preempted between its flush and its LOCKU for the r
 
 **A wrong guess.** The first version took a LOCKU for such an exit only if it arrived before the refreshed lock was granted. The script then failed 1 of 10 runs, probably because the
 repeated LOCK overtook it. A queued request has its session slot before that LOCK is sent, so the first request on each slot up to the LOCK's `sa_highest_slotid` now counts too.
+With that fix, 19 of 20 later runs (10 on each kernel) passed, and none read old bytes. The other hung before its check, at a load of 300 to 500 on 32 cores.
+A forced write-back before the exits gives a hang at the same step: the clean job's CLOSE waits for the reply that the script holds. The script now disables the periodic write-back.
 
 ## Regressions that the independent test found
 

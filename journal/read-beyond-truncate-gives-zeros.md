@@ -29,3 +29,23 @@ causes the wait, so `linux/shortened-file-blocks-other-file` is an expected fail
 The script reads with `O_DIRECT`, which needs no recovery, but its LAYOUTGET equals that of a buffered read.
 
 That comparison at first missed the size from a host's own writes, which `linux/second-rewrite-gives-writer-zeros` shows. A host with the file open for writing now always recovers.
+
+## Three more causes
+
+A relayed run of `linux/reader-of-truncated-file-keeps-its-state` read 1,000 zeros. The causes came from the source, and each was then reproduced alone. No capture was needed.
+
+| Cause | Before the fix, on 6.12 | Fix |
+|---|---|---|
+| The check preceded the READ, which then waited for a truncate. | `linux/read-during-truncate-gives-zeros`: 7 of 502 relayed reads, and 0 of 84 direct ones | The check follows the read, with the size that it saw. A layout is checked again under the file's lock. |
+| A size counted once it was sent. But the caller of a GETATTR applies it, and other threads can complete reads before. | `linux/unapplied-size-gives-reader-zeros`: 1,191 zeros in both modes | `sizerefresh.UpperBound` falls only with the first OPEN, a SETATTR or a reopen. A reopen that a barrier may discard is repeated. |
+| A restart forgot the truncate, and a reclaim fetches no size. | The same script: 6,901 zeros in both modes | The inode stores that it was ever shortened. A reclaimed open of such a file has no bound. |
+
+knfsd makes no such check: a first version of the dense script, without pauses between the truncates, got zeros in 2,808 of 2,817 reads there.
+On mirrorfs that version completed only 0 and 4 reads, because each recovery met the next truncate. Such a reader waits until the truncates pause.
+
+| Question | Choice | Alternative |
+|---|---|---|
+| A direct host with write opens has been sent the size | Its read waits until the reply is 2 s old, the margin that the [size refresh](linux-size-refresh.md) assumes too. | A recovery needs no margin, but marks each `O_RDWR` file for 80 s. With `actimeo=1`, nearly every shortened file would cause that. |
+| What a restart keeps | One flag in the inode | A reopen of every file that is read would put a recovery for each after every restart. |
+
+These recoveries now take turns with those of locks, since a restart during a recovery of several files loses their locks.
