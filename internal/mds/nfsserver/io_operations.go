@@ -67,7 +67,7 @@ func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
 		return nil, err
 	}
 	// The check follows the read, which can have waited for a truncate. The file can also have grown again since.
-	maxSize := uint64(object.MaxLength)
+	maxSize := object.MaxLength
 	if eof {
 		maxSize = args.Offset + uint64(len(data))
 	}
