@@ -19,7 +19,7 @@ import (
 const (
 	outputName = "output.bam"
 
-	successfulWritePattern = `nfs4_pnfs_write: error=0`
+	successfulWritePattern = `nfs4_(pnfs_)?write: error=0`
 	// failedWritePattern matches a WRITE or COMMIT that failed or that a recall canceled.
 	failedWritePattern = `nfs4_pnfs_(write|commit_ds): error=-`
 )
@@ -50,9 +50,26 @@ func TestOtherHostReadsWhatCloseHasWritten(t *testing.T) {
 			require.NoError(t, m.cluster.WaitUntilReady(t.Context()))
 			m.requireContent(outputName, content)
 		})
-		g.runSubtest(t, "drained", checkCloseDuringDrain)
+		g.runSubtest(t, "drained", func(t *testing.T, g *guest) {
+			checkCloseDuringDrain(t, g.mountWithoutOptions(t, clustertest.Options{}), unix.O_RDWR)
+		})
 		g.runSubtest(t, "reclaimed", checkCloseDuringReclaim)
-		g.runSubtest(t, "second_writer", checkCloseBesideSecondWriter)
+		g.runSubtest(t, "second_writer", func(t *testing.T, g *guest) {
+			checkCloseBesideSecondWriter(t, g.mountWithoutOptions(t, clustertest.Options{}), unix.O_RDWR)
+		})
+	})
+}
+
+func TestOtherHostReadsWhatWriteOnlyCloseHasWritten(t *testing.T) {
+	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
+		options := "sync"
+		if g.version.isRelayed {
+			options = defaultMountOptions
+		}
+		cluster := g.startCluster(t, clustertest.Options{})
+		m := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[0], options)
+		checkCloseBesideSecondWriter(t, m, unix.O_WRONLY)
+		checkCloseDuringDrain(t, m, unix.O_WRONLY)
 	})
 }
 
@@ -124,23 +141,22 @@ func TestCopyWithoutSpaceFailsOrIsComplete(t *testing.T) {
 		for name in "${copied[@]}"; do cmp /run/source "$name"; done
 		cat /run/error`
 	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
-		dataServerError, options := "Input/output error|", "sync"
+		dataServerError := "Input/output error|"
 		if g.version.isRelayed {
-			dataServerError, options = "", defaultMountOptions
+			dataServerError = ""
 		}
 		g.runSubtest(t, "full_cluster", func(t *testing.T, g *guest) {
 			m := g.mountWithoutOptions(t, clustertest.Options{DataServerCount: 2, DataServerCapacityBytes: 64 * mebibyte})
 			require.Regexp(t, dataServerError+"No space left", m.runScript(fmt.Sprintf(copyScript, 3)))
 		})
 		g.runSubtest(t, "quota", func(t *testing.T, g *guest) {
-			cluster := g.startCluster(t, clustertest.Options{})
-			m := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[0], options)
+			m := g.mountWithoutOptions(t, clustertest.Options{})
 			for index := range 6 {
 				directory := fmt.Sprint("project", index)
 				m.runScript("mkdir " + directory)
 				_, err := m.cluster.RunCommand("quota", "set", "/"+directory, "--bytes", "1MiB")
 				require.NoError(t, err)
-				require.Regexp(t, "quota exceeded", m.runScript("cd "+directory+";"+fmt.Sprintf(copyScript, 12)))
+				require.Regexp(t, dataServerError+"quota exceeded", m.runScript("cd "+directory+";"+fmt.Sprintf(copyScript, 12)))
 			}
 		})
 	})
@@ -189,12 +205,11 @@ func (m *mount) requireContentOnOtherHost(name string, expected []byte) {
 	require.Len(t, m.guest.readTrace(t).selectEvents(successfulWritePattern), writeCount, "WRITEs at the CLOSE, against those at the read")
 }
 
-func checkCloseDuringDrain(t *testing.T, g *guest) {
-	m := g.mountWithoutOptions(t, clustertest.Options{})
+func checkCloseDuringDrain(t *testing.T, m *mount, accessMode int) {
 	content := generateBytes(1, 24*mebibyte)
-	file := m.openFile(outputName, unix.O_RDWR|unix.O_CREAT)
-	require.NoError(t, file.Write(0, content))
-	closed := startCall(file.Close)
+	file := m.openFile(outputName, accessMode|unix.O_CREAT)
+	m.guest.clearTrace(t)
+	closed := startCall(func() error { return errors.Join(file.Write(0, content), file.Close()) })
 	m.waitForWrite()
 	require.NoError(t, m.cluster.Admin().SetServerState(t.Context(), m.explainFile(outputName).Mirrors[0].ServerName, admin.ServerDraining))
 	require.NoError(t, <-closed)
@@ -219,9 +234,8 @@ func checkCloseDuringReclaim(t *testing.T, g *guest) {
 }
 
 // checkCloseBesideSecondWriter needs no fault: another client writes to the end of the same file.
-func checkCloseBesideSecondWriter(t *testing.T, g *guest) {
+func checkCloseBesideSecondWriter(t *testing.T, m *mount, accessMode int) {
 	const name, size = "shared.h5", 4 * mebibyte
-	m := g.mountWithoutOptions(t, clustertest.Options{})
 	content := generateBytes(0, size+1)
 	require.NoError(t, m.createFile(name, content).Close())
 	other, err := m.cluster.NewClient(client.Options{}).OpenFile(t.Context(), "/"+name, unix.O_RDWR, 0)
@@ -239,8 +253,8 @@ func checkCloseBesideSecondWriter(t *testing.T, g *guest) {
 	var expected []byte
 	for round := range byte(4) {
 		expected = overwriteBytes(content, 0, generateBytes(round+1, size))
-		file := m.openFile(name, unix.O_RDWR)
-		g.clearTrace(t)
+		file := m.openFile(name, accessMode)
+		m.guest.clearTrace(t)
 		require.NoError(t, errors.Join(file.Write(0, expected[:size]), file.Close()))
 		m.requireContentOnOtherHost(name, expected)
 	}

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,15 +39,17 @@ func TestQuotaStopsWriterThatNeverCommits(t *testing.T) {
 		file, block := m.openFile("reads", unix.O_WRONLY|unix.O_CREAT), generateBytes(1, 64*kibibyte)
 		offset := 0
 		savedLength := 0
-		waitUntil(t, "a write fails", func() bool {
+		// A data server can only cause EIO. The recall follows, and the next layout is refused.
+		waitUntil(t, "a write fails at the metadata server", func() bool {
 			if err = file.Write(offset, block); err == nil {
 				err = file.SyncData()
 			}
 			offset += len(block)
 			if err == nil {
+				require.Equal(t, savedLength+len(block), offset, "a write succeeded after a failed one")
 				savedLength = offset
 			}
-			return err != nil
+			return err != nil && (g.version.isRelayed || !errors.Is(err, unix.EIO))
 		})
 		require.ErrorContains(t, err, unix.EDQUOT.Error())
 		t.Log("bytes written:", savedLength)

@@ -12,11 +12,13 @@
 // and grants layouts, and with LINUX_MODE=relayed. One of these lines changes that:
 //
 //	# Needs layouts: REASON          (direct only)
+//	# Depends on the access mode.    (also sync, which is direct with the mount option sync)
 //	# Limit of the Linux client.     (also knfsd, the control on Linux's own server; see knfsd/README.md)
 //	export LINUX_MODE=MODE           (that mode only, for a script in any directory)
 //
-// With layouts, a script that needs dirty pages mounts without sync and opens the file with O_RDWR.
-// The servers cannot tell its writes from stores to a shared mapping, which sync does not cover.
+// A script that depends on the access mode opens its files with O_WRONLY in the modes sync and relayed.
+// In the mode direct it uses O_RDWR on a mount without sync. The servers cannot tell those writes
+// from stores to a shared mapping, which sync does not cover.
 //
 // A script for a known issue has one of the lines
 //

@@ -15,6 +15,7 @@ import (
 // The values of LINUX_MODE.
 const (
 	modeDirect  = "direct"
+	modeSync    = "sync"
 	modeRelayed = "relayed"
 	modeKnfsd   = "knfsd"
 )
@@ -23,6 +24,7 @@ var (
 	knownIssuePattern   = regexp.MustCompile(`(?m)^# (Expected|Intermittent) failure(?: \(([a-z, ]+)\))?: (.+)$`)
 	fixedModePattern    = regexp.MustCompile(`(?m)^export LINUX_MODE=(direct|relayed|knfsd)\b`)
 	needsLayoutsPattern = regexp.MustCompile(`(?m)^# Needs layouts: `)
+	accessModePattern   = regexp.MustCompile(`(?m)^# Depends on the access mode`)
 	clientLimitPattern  = regexp.MustCompile(`(?m)^# Limit of the Linux client`)
 )
 
@@ -63,6 +65,8 @@ func listModes(script, source string) []string {
 		return []string{""}
 	case needsLayoutsPattern.MatchString(source):
 		return []string{modeDirect}
+	case accessModePattern.MatchString(source):
+		return []string{modeDirect, modeSync, modeRelayed}
 	case clientLimitPattern.MatchString(source):
 		return []string{modeDirect, modeRelayed, modeKnfsd}
 	}
@@ -134,6 +138,7 @@ func TestSourceSelectsModes(t *testing.T) {
 	require.Equal(t, []string{modeDirect}, listModes("ds/scrub", "export LINUX_MODE=direct\n"))
 	require.Equal(t, []string{modeDirect, modeRelayed}, listModes("linux/append", ""))
 	require.Equal(t, []string{modeDirect}, listModes("linux/append", "# Needs layouts: it waits for a recall.\n"))
+	require.Equal(t, []string{modeDirect, modeSync, modeRelayed}, listModes("linux/append", "# Depends on the access mode.\n"))
 	require.Equal(t, []string{modeRelayed}, listModes("linux/append", "export LINUX_MODE=relayed\n"))
 	require.Equal(t, []string{modeDirect, modeRelayed, modeKnfsd}, listModes("linux/append", "# Limit of the Linux client.\n"))
 }

@@ -143,11 +143,22 @@ func TestLostLinuxFlushIsListedUntilTheFileIsRewritten(t *testing.T) {
 
 func TestQuotaFailsLinuxWritesWithCountZero(t *testing.T) {
 	c, writer, _ := startLinuxFlush(t)
+	requireCountZeroAtQuota(t, c, writer)
+}
+
+func TestQuotaFailsWritesOfWithdrawnHostWithCountZero(t *testing.T) {
+	c, writer, _ := startLinuxFlush(t)
 	withdrawLinuxSync(t, c, writer)
+	requireCountZeroAtQuota(t, c, writer)
+}
+
+func requireCountZeroAtQuota(t *testing.T, c *harness.Cluster, writer *harness.ScriptedFile) {
+	offset := uint64(flushBytes)
 	_, err := c.RunCommand("quota", "set", "/", "--bytes", "1KiB")
 	require.NoError(t, err)
 	harness.WaitUntil(t, "a WRITE gets a count of 0", func() bool {
-		result := c.WriteAsLinux(writer.Mirrors[0], flushBytes, []byte("x"))
+		result := c.WriteAsLinux(writer.Mirrors[0], offset, []byte("x"))
+		offset++ // An overwrite needs no quota.
 		require.Equal(t, nfs3.OK, result.Status)
 		require.Equal(t, result.Count == 0, result.Stability == nfs3.FileSync, "only the first failure is a stable reply")
 		return result.Count == 0
@@ -156,7 +167,21 @@ func TestQuotaFailsLinuxWritesWithCountZero(t *testing.T) {
 
 func TestQuotaAdmitsRepetitionOfInterruptedLinuxFlush(t *testing.T) {
 	c, writer, _ := startLinuxFlush(t)
+	interruptFlushAndFillQuota(t, c, writer)
+	writer.GetLayout()
+	writer.SaveData(flushBytes, generateData(2, flushBytes))
+	require.EqualValues(t, 1, c.WriteAsLinux(writer.Mirrors[0], 0, []byte("x")).Count)
+}
+
+func TestQuotaAdmitsRepetitionOfWithdrawnHost(t *testing.T) {
+	c, writer, _ := startLinuxFlush(t)
 	withdrawLinuxSync(t, c, writer)
+	interruptFlushAndFillQuota(t, c, writer)
+	require.NoError(t, writer.TryWriteThroughMDS(flushBytes, generateData(2, flushBytes)))
+	require.NoError(t, writer.TryWriteThroughMDS(0, []byte("x")))
+}
+
+func interruptFlushAndFillQuota(t *testing.T, c *harness.Cluster, writer *harness.ScriptedFile) {
 	require.NoError(t, writer.TryCommitLayout(harness.NewContext(t), flushBytes))
 	writer.ReturnLayoutWithStatistics(2*flushBytes, flushBytes)
 	_, err := c.RunCommand("quota", "set", "/", "--bytes", "1KiB")
@@ -167,8 +192,6 @@ func TestQuotaAdmitsRepetitionOfInterruptedLinuxFlush(t *testing.T) {
 		size++
 		return nfs4.ToStatus(unmarked.TrySetSize(size)) == nfs4.ErrDQuot
 	})
-	require.NoError(t, writer.TryWriteThroughMDS(flushBytes, generateData(2, flushBytes)))
-	require.NoError(t, writer.TryWriteThroughMDS(0, []byte("x")))
 }
 
 // If the mark delayed the writer's reserved grant, the Linux host would get the file first,

@@ -20,24 +20,13 @@ func TestFlushesThatCompeteForAQuotaRevealNoHoles(t *testing.T) {
 	linuxHost, otherHost := c.NewScriptedLinuxClient("writer"), c.NewScriptedClient("other")
 	first, _ := openBesideLinuxWriter(c, linuxHost, otherHost, "first")
 	second, follower := openBesideLinuxWriter(c, linuxHost, otherHost, "second")
-	withdrawLinuxSync(t, c, first)
-	follower.Reconnect()
-	writeByte := func(file *harness.ScriptedFile, offset uint64) (result nfs3.WriteResult) {
-		for _, mirror := range file.Mirrors {
-			harness.WaitUntil(t, "the WRITE has a result", func() bool {
-				result = c.WriteAsLinuxInQuota(mirror, offset, []byte("x"))
-				return result.Status == nfs3.OK
-			})
-		}
-		return result
-	}
-	require.EqualValues(t, 1, writeByte(first, 4<<20).Count)
-	require.EqualValues(t, 1, writeByte(second, 4<<20).Count)
-	require.Zero(t, writeByte(first, 7<<20).Count)
+	require.EqualValues(t, 1, writeByteInQuota(t, c, first, 4<<20))
+	require.EqualValues(t, 1, writeByteInQuota(t, c, second, 4<<20))
+	require.Zero(t, writeByteInQuota(t, c, first, 7<<20))
 	harness.WaitUntil(t, "the follower gets a size", func() bool { return follower.TryGetSize() == nil })
 	size, _ := follower.GetContentAttributes()
 	require.Zero(t, size, "the second flush has no COMMIT")
-	require.EqualValues(t, 1, writeByte(second, 5<<20).Count)
+	require.EqualValues(t, 1, writeByteInQuota(t, c, second, 5<<20))
 }
 
 // withdrawLinuxSync makes the host of file one that has layouts, but may lack the option sync.
@@ -48,19 +37,54 @@ func withdrawLinuxSync(t *testing.T, c *harness.Cluster, file *harness.ScriptedF
 	harness.WaitUntil(t, "the host is relayed", func() bool { return file.TryGetSize() == nil && len(c.GetStatus().RelayedHosts) == 1 })
 }
 
-func TestQuotaRecallsLayoutOfSyncHostAndRefusesOnlyGrowth(t *testing.T) {
+// A recall before the error would let a close on a mount without sync succeed.
+func TestQuotaFailsWriteOfSyncHostBeforeRecallAndRefusesOnlyGrowth(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, clustertest.Options{})
 	_, err := c.RunCommand("quota", "set", "/", "--bytes", "4KiB")
 	require.NoError(t, err)
 	writer := c.NewScriptedLinuxClient("writer").CreateFile("output", generateData(1, flushBytes))
-	require.Equal(t, nfs3.ErrJukebox, c.WriteAsLinuxInQuota(writer.Mirrors[0], flushBytes, []byte("x")).Status)
-	require.True(t, writer.IsLayoutRecalled())
+	writer.DowngradeToWriteOnly()
+	require.Zero(t, writeByteInQuota(t, c, writer, flushBytes))
 	writer.ReturnLayoutWithStatistics(flushBytes+1, flushBytes)
 	require.ErrorIs(t, writer.TryWriteThroughMDS(flushBytes, []byte("x")), nfs4.ErrDQuot)
 	harness.WaitUntil(t, "the mark ends", func() bool { return c.GetStatus().InterruptedFlushCount == 0 })
 	require.Zero(t, c.GetStatus().LostFlushCount)
 	require.NoError(t, writer.TryWriteThroughMDS(0, []byte("x")))
+}
+
+// writeByteInQuota sends a WRITE to each mirror of file until one has a count of 0, and returns the last count.
+func writeByteInQuota(t *testing.T, c *harness.Cluster, file *harness.ScriptedFile, offset uint64) uint32 {
+	var result nfs3.WriteResult
+	for _, mirror := range file.Mirrors {
+		harness.WaitUntil(t, "the WRITE has a result", func() bool {
+			result = c.WriteAsLinuxInQuota(mirror, offset, []byte("x"))
+			return result.Status == nfs3.OK
+		})
+		if result.Count == 0 {
+			break
+		}
+	}
+	return result.Count
+}
+
+func TestQuotaOfSyncHostAppliesAgainAfterTheRepetition(t *testing.T) {
+	t.Run("layout", func(t *testing.T) {
+		c, writer, _ := startLinuxFlush(t)
+		interruptFlushAndFillQuota(t, c, writer)
+		writer.GetLayout()
+		require.EqualValues(t, 1, writeByteInQuota(t, c, writer, flushBytes))
+		require.EqualValues(t, 1, writeByteInQuota(t, c, writer, flushBytes+1))
+		finishLinuxFlush(c, writer)
+		require.Zero(t, writeByteInQuota(t, c, writer, flushBytes+2))
+	})
+	t.Run("metadata server", func(t *testing.T) {
+		c, writer, _ := startLinuxFlush(t)
+		interruptFlushAndFillQuota(t, c, writer)
+		require.NoError(t, writer.TryWriteThroughMDS(0, []byte("header")))
+		require.NoError(t, writer.TryWriteThroughMDS(flushBytes, []byte("x")))
+		require.ErrorIs(t, writer.TryWriteThroughMDS(flushBytes+1, []byte("x")), nfs4.ErrDQuot)
+	})
 }
 
 func TestMarkOfWriteOnlyFileEndsWhenTheFlushIsRepeated(t *testing.T) {

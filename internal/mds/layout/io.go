@@ -130,6 +130,7 @@ func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file ob
 func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client clientstate.Key, offset uint64, data []byte, isUnstable bool) error {
 	const writer = recovery.ServerWriter
 	file := entry.File
+	m.marks.ReviewRepetition(entry, client)
 	if err := m.checkWriteQuota(entry, client); err != nil {
 		return err
 	}
@@ -169,6 +170,9 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	m.Scheduler.Schedule(entry)
 	if err := m.writeMirrors(ctx, entry, writer, grant, offset, data); err != nil {
 		return err
+	}
+	if marks.RecordServerWrite(entry, client, write.EndOffset); !isUnstable {
+		marks.RecordServerFlush(entry, client)
 	}
 	m.tails.RecordWrite(entry, client, offset, offset+uint64(len(data)), isUnstable)
 	_, err = m.recordWrite(file, offset+uint64(len(data)), uint64(len(data)), 0, nfs4.CommitBody{LastWrite: object.WritePosition{Epoch: grant.Epoch, Count: 1}})

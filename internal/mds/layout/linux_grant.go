@@ -39,6 +39,9 @@ func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key
 	if dirty := marks.FindDirtyRange(entry, client); dirty != nil {
 		dirty.RecordGrant(grant)
 	}
+	if repetition := entry.Barrier.Repetitions[client]; repetition != nil {
+		repetition.Grants = append(repetition.Grants, grant)
+	}
 	grant.Time = time.Now()
 	grant.IsForFlush = grant.IsForFlush || isForFlush
 	if !m.Registry.HasSpareSpace() {

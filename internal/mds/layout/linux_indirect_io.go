@@ -54,7 +54,7 @@ func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectC
 	case object.IndirectWrite:
 		execute = grant.DeduplicateWrite(call, func() error { return m.writeIndirectly(ctx, client, call) })
 	case object.IndirectCommit:
-		execute = func() error { return m.tails.CommitPrefix(client, call.File, cmp.Or(call.EndOffset, object.MaxLength)) }
+		execute = func() error { return m.commitPrefix(client, call.File, cmp.Or(call.EndOffset, object.MaxLength)) }
 	default:
 		return result
 	}
@@ -67,8 +67,6 @@ func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectC
 	case grant.Context.Err() != nil:
 	case errors.Is(err, nfs4.ErrDelay):
 		result.Outcome = object.IndirectDelayed
-	case errors.Is(err, syscall.EDQUOT) && m.marks.HasSyncMounts(client):
-		result.Outcome = m.recallForQuota(entry, client, call.ID.Offset+uint64(len(call.Data)))
 	case call.Procedure == object.IndirectWrite && isFinalWriteError(err):
 		result.Outcome = object.IndirectFailed
 		grant.Policy = object.FailAllWrites

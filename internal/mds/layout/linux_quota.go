@@ -28,6 +28,7 @@ const quotaRefusalTimeout = 2 * time.Minute
 // reserveForMirror serves an object.IndirectReserve.
 func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, call object.IndirectCall) object.IndirectResult {
 	file := entry.File
+	m.marks.ReviewRepetition(entry, file.Intent.Client)
 	for deadline := time.Now().Add(holdTimeout); file.Intent.SavesWithoutCommit && file.GrantEpoch == call.Epoch; {
 		m.restoreReservation(entry) // loadIntents may not have reached the file yet.
 		hasTimedOut := time.Now().After(deadline)
@@ -41,8 +42,6 @@ func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, 
 			file.SetSizeLimit(sizeLimit)
 			entry.ReservationCount++
 			return object.IndirectResult{Outcome: object.IndirectDone, Size: cmp.Or(sizeLimit, max(call.EndOffset, object.MaxLength))}
-		case errors.Is(err, syscall.EDQUOT) && m.marks.HasSyncMounts(file.Intent.Client):
-			return object.IndirectResult{Outcome: m.recallForQuota(entry, file.Intent.Client, call.EndOffset)}
 		case errors.Is(err, syscall.EDQUOT):
 			m.recordQuotaRefusal(entry, call.EndOffset)
 			return object.IndirectResult{Outcome: object.IndirectFailed}
@@ -73,16 +72,13 @@ func (m *Manager) reserveBeyondQuota(entry *filestate.Entry, client clientstate.
 	return m.Namespace.ReserveQuota(entry.File.ID, size, size, getGrantedSize(entry, client))
 }
 
-func (m *Manager) setRefusedSize(entry *filestate.Entry, size uint64) {
+// recordQuotaRefusal ends the holder's layout after a refused write, because a data server can only give EIO.
+// The error must precede the recall, which would let a close on a mount without sync succeed.
+func (m *Manager) recordQuotaRefusal(entry *filestate.Entry, size uint64) {
 	if entry.RefusedSize == 0 {
 		m.ScheduleTask(entry, quotaRefusalTimeout, func() { entry.RefusedSize = 0 })
 	}
 	entry.RefusedSize, entry.Barrier.HasUncommittedFlush = size, true
-}
-
-// recordQuotaRefusal ends the holder's layout after a refused write, because a data server can only give EIO.
-func (m *Manager) recordQuotaRefusal(entry *filestate.Entry, size uint64) {
-	m.setRefusedSize(entry, size)
 	if grant := flushquery.FindLayoutGrant(entry, entry.File.Intent.Client); grant != nil {
 		grant.Policy = object.FailAllWrites
 		m.deferRecall(entry)
@@ -91,6 +87,9 @@ func (m *Manager) recordQuotaRefusal(entry *filestate.Entry, size uint64) {
 
 // checkLayoutQuota is checkWriteQuota for a layout. It also returns EDQUOT while a refused write would still not fit.
 func (m *Manager) checkLayoutQuota(entry *filestate.Entry, client clientstate.Key) error {
+	if entry.Barrier.Repetitions[client] != nil {
+		return nil
+	}
 	if m.marks.HasSyncMounts(client) {
 		if entry.RefusedSize != 0 && flushquery.FindLayoutGrant(entry, client) == nil {
 			return syscall.EDQUOT // The metadata server's own WRITE has the exact answer.
@@ -160,22 +159,4 @@ func (m *Manager) shrinkReservation(entry *filestate.Entry, grant *flushbarrier.
 		m.Namespace.ReplaceReservation(file.ID, sizeLimit)
 		m.Namespace.MarkReservationUsed(file.ID)
 	}
-}
-
-// recallForQuota answers a write of client up to size that its quota refuses. A data server can make Linux report
-// only EIO. The recall cancels the write instead, and the host repeats it through the metadata server, which gives EDQUOT.
-func (m *Manager) recallForQuota(entry *filestate.Entry, client clientstate.Key, size uint64) object.IndirectOutcome {
-	m.setRefusedSize(entry, size)
-	layout := entry.Layouts[client]
-	if layout == nil {
-		return object.IndirectRefused // The layout is from before a restart.
-	}
-	if layout.Returned == nil {
-		m.startRecall(entry, client, layout)
-		entry.Barrier.QuotaRecallTime = layout.RecallTime
-	}
-	if entry.File.IsHeldBy(client) && entry.File.EndExtendedHold() {
-		m.Scheduler.Schedule(entry)
-	}
-	return object.IndirectDelayed
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -17,7 +18,15 @@ func (m *Manager) WriteUnstable(ctx context.Context, client clientstate.Key, fil
 
 // CommitWrites implements nfsserver.Layouts.
 func (m *Manager) CommitWrites(client clientstate.Key, file object.FileID) error {
-	return m.tails.CommitPrefix(client, file, object.MaxLength)
+	return m.commitPrefix(client, file, object.MaxLength)
+}
+
+func (m *Manager) commitPrefix(client clientstate.Key, file object.FileID, endOffset uint64) error {
+	if entry := m.Files.LockIfActive(file); entry != nil {
+		marks.RecordServerFlush(entry, client)
+		m.Files.Unlock(entry)
+	}
+	return m.tails.CommitPrefix(client, file, endOffset)
 }
 
 // LimitSize implements nfsserver.Layouts. It waits for the pending holes below its result.

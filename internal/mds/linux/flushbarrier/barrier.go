@@ -75,8 +75,7 @@ type Barrier struct {
 	// IndirectGrants has the grant of each host with an indirect layout.
 	IndirectGrants map[clientstate.Key]*IndirectGrant
 	LastExtension  Extension
-	// QuotaRecallTime is when a layout was last recalled for a write beyond the quota.
-	QuotaRecallTime time.Time
+	Repetitions    map[clientstate.Key]*Repetition
 	// HasUncommittedFlush means that the mirrors may hold growth from an interrupted flush, which the size does not cover yet.
 	HasUncommittedFlush bool
 	// reclaimers holds the time of each host's latest reclaim that still delays changes.

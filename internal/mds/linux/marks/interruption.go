@@ -110,6 +110,9 @@ func (t *Tracker) MarkPossibleInterruption(entry *filestate.Entry, client client
 func (t *Tracker) addMark(entry *filestate.Entry, client clientstate.Key, suspect *flushbarrier.Grant) {
 	mark, isNew := entry.Barrier.AddMark(time.Now(), client, suspect)
 	entry.Barrier.HasUncommittedFlush = true
+	if mark.Suspect == nil {
+		t.expectRepetition(entry, client)
+	}
 	t.applyMark(entry, client, mark, isNew)
 }
 

@@ -47,6 +47,9 @@ func (t *Tracker) restoreMark(file object.FileID, client clientstate.Key, checkp
 	if epoch := checkpoint.IndirectEpoch; epoch != 0 && !t.Registry.PrecedesExportRules(epoch) {
 		mark.InheritIndirectGrant(t.ctx, epoch)
 	}
+	if checkpoint.HasDirtyPages {
+		t.expectRepetition(entry, client)
+	}
 	t.watchMark(entry, client, mark)
 	return nil
 }

@@ -108,6 +108,7 @@ func (t *Tracker) RemoveMark(entry *filestate.Entry, client clientstate.Key) {
 // The opens of a lost client end too, but after its record.
 func (t *Tracker) CloseMark(entry *filestate.Entry, client clientstate.Key) {
 	endReclaimDelay(entry, client)
+	delete(entry.Barrier.Repetitions, client)
 	if mark := entry.Barrier.Marks[client]; mark != nil && !mark.IsWriterLost && t.Sessions.HasClient(client) {
 		t.RemoveMark(entry, client)
 	}

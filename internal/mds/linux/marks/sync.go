@@ -37,9 +37,6 @@ func (t *Tracker) hasSyncedAllPages(entry *filestate.Entry, client clientstate.K
 
 // mayConcernMapping reports whether the interruptions of mark can have met stores to a shared mapping. It unlocks entry meanwhile.
 func (t *Tracker) mayConcernMapping(entry *filestate.Entry, client clientstate.Key, mark *flushbarrier.Mark) bool {
-	if mark.CauseTime.Equal(entry.Barrier.QuotaRecallTime) {
-		return false // That flush has extended the file.
-	}
 	file, causeTime, isUnconfirmed := entry.File.ID, mark.CauseTime, mark.IsUnconfirmed()
 	t.Files.Suspend(entry)
 	defer t.Files.Resume(entry)
