@@ -261,6 +261,9 @@ func (c *Client) newOpenArgs(file *File, claim nfs4.ClaimType) nfs4.OpenArgs {
 	if file.flag&OpenForExecution != 0 {
 		args.ShareAccess |= nfs4.ShareAccessExecute
 	}
+	if file.flag&(os.O_APPEND|os.O_TRUNC) == os.O_APPEND {
+		args.ShareAccess |= nfs4.ShareAccessAppend
+	}
 	if c.getKernelCache() != nil {
 		args.ShareAccess |= nfs4.ShareAccessPush
 	}

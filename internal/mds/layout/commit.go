@@ -56,6 +56,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		return nil, err
 	}
 	// No crash may keep the commit without its range.
+	m.marks.RecordChange(entry, client, body.StartOffset, end)
 	if entry.File.RecordChangedRange(body.StartOffset, end) {
 		m.Files.Flush(entry)
 	}
@@ -227,7 +228,14 @@ func (m *Manager) changeWithoutWriter(ctx context.Context, client clientstate.Ke
 			if err := layoutstate.AdmitAttributeChange(entry.File, client); err != nil {
 				return err
 			}
-			inode, err = m.Files.UpdateInode(entry, hook, func(inode *namespace.Inode) error { return change(entry.File, inode) })
+			var previousSize uint64
+			inode, err = m.Files.UpdateInode(entry, hook, func(inode *namespace.Inode) error {
+				previousSize = inode.Size
+				return change(entry.File, inode)
+			})
+			if err == nil && inode.Size < previousSize {
+				m.marks.RecordChange(entry, client, inode.Size, object.MaxLength)
+			}
 			return err
 		})
 	})

@@ -125,6 +125,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			if entry.Barrier.IndirectGrants[client] != nil {
 				return errFlushInterrupted // A concurrent LAYOUTGET of the host has been diverted.
 			}
+			if isLinux && !entry.File.IsHeldBy(client) && entry.Barrier.NeedsWriteRanges(client) {
+				return errFlushInterrupted
+			}
 			intent := recovery.Intent{
 				Client: client, LayoutID: layoutID,
 				SavesWithoutCommit: profile.Has(clientstate.FlushesPageCache), UsesWriteBack: profile.Has(clientstate.UsesWriteBack),

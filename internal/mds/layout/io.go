@@ -108,7 +108,7 @@ func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file ob
 	for deadline := time.Now().Add(holdTimeout); ; {
 		err := m.UpdateFile(file, func(entry *filestate.Entry) error {
 			defer tails.TrackPendingWrite(entry, layoutstate.PendingWrite{Offset: offset, EndOffset: endOffset})()
-			err := m.writeOnce(ctx, entry, client, offset, data, isUnstable)
+			err := m.writeUnlessLate(ctx, entry, client, offset, data, isUnstable)
 			m.marks.RecordWriteResult(entry, client, err)
 			if isUnstable && errors.Is(err, recovery.ErrMustWait) && !errors.Is(err, errTailFrozen) {
 				entry.HiddenTail.RecordDelayedWrite(time.Now(), client, offset)
@@ -127,7 +127,8 @@ func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file ob
 }
 
 // writeOnce returns recovery.ErrMustWait if the write must be repeated under a new intent.
-func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client clientstate.Key, offset uint64, data []byte, isUnstable bool) error {
+// It returns an *overlapError if a guard protects any of its bytes that are not in verified.
+func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client clientstate.Key, offset uint64, data []byte, isUnstable bool, verified object.RangeSet) error {
 	const writer = recovery.ServerWriter
 	file := entry.File
 	m.marks.ReviewRepetition(entry, client)
@@ -139,6 +140,9 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	err := m.awaitWriteTurn(ctx, entry, client, write, func() (err error) {
 		if entry.Layouts[writer] != nil {
 			return recovery.ErrMustWait
+		}
+		if overlap := entry.Barrier.Guards[client].FindOverlap(object.Range{Offset: offset, Length: uint64(len(data))}); overlap.CountBytes() > verified.CountBytes() {
+			return &overlapError{overlap}
 		}
 		var sizeLimit uint64
 		// Otherwise the reservation is the holder's, and GrantWrite refuses.
@@ -166,6 +170,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	if dirty := marks.FindDirtyRange(entry, client); dirty != nil {
 		dirty.RecordServerWrite(object.Range{Offset: offset, Length: uint64(len(data))})
 	}
+	m.marks.RecordChange(entry, client, offset, write.EndOffset)
 	file.RecordChangedRange(offset, offset+uint64(len(data)))
 	m.Scheduler.Schedule(entry)
 	if err := m.writeMirrors(ctx, entry, writer, grant, offset, data); err != nil {

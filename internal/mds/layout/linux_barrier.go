@@ -135,7 +135,8 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	// A grant or a change of the attributes reveals the whole size.
 	isBehindHoles := func() bool { return waiter != recovery.ServerWriter && entry.HiddenTail.HasHoles() }
 	isBlocked := func() bool {
-		return barrier.IsBlockingChanges(client, entry.File.Intent.Client) && !isContinuing() || isBehindOwnMark() || isBehindHoles()
+		isBehindOthers := barrier.IsBlockingChanges(client, entry.File.Intent.Client) || barrier.IsBehindGuard(client)
+		return isBehindOthers && !isContinuing() || isBehindOwnMark() || isBehindHoles()
 	}
 	if waiter != recovery.ServerWriter {
 		defer freezeTail(entry)()

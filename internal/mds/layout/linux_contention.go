@@ -51,7 +51,7 @@ func (m *Manager) isContended(entry *filestate.Entry, client clientstate.Key) bo
 	} else if file.IsHeldBy(client) {
 		return entry.Barrier.IsBlockingChanges(client, client)
 	}
-	if m.isWithdrawn(client) {
+	if m.isWithdrawn(client) || entry.Barrier.NeedsWriteRanges(client) {
 		return true
 	}
 	// The waiter for which a marked host was recalled can be a truncate, which needs no open.

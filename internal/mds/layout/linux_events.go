@@ -23,6 +23,7 @@ import (
 type Opens interface {
 	marks.Opens
 	HasOtherWriteOpen(clientstate.Key, object.FileID) bool
+	ProtectKilledWrite(clientstate.Key, object.FileID)
 	HasExpiredOpen(object.FileID) bool
 	HasOutdatedSize(clientstate.Key, object.FileID) bool
 }

@@ -28,7 +28,9 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 		deviceErrors = append(deviceErrors, report.Errors...)
 	}
 	isInGrace, isAnonymous := m.Sessions.IsInGrace(client), args.StateID == nfs4.StateID{}
-	return result, m.UpdateFile(file, func(entry *filestate.Entry) error {
+	mayHideKilledWrite := false
+	err := m.UpdateFile(file, func(entry *filestate.Entry) error {
+		defer func() { mayHideKilledWrite = m.mayHideKilledWrite(entry, client) }()
 		m.recordReport(entry, client, deviceErrors)
 		// RFC 9737 section 2: in grace, and only then, the stateid must be anonymous.
 		switch {
@@ -64,6 +66,10 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 		}
 		return nil
 	})
+	if mayHideKilledWrite && m.awaitOpens() {
+		m.opens.ProtectKilledWrite(client, file)
+	}
+	return result, err
 }
 
 func (m *Manager) returnModes(entry *filestate.Entry, client clientstate.Key, mode nfs4.IOMode) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -69,6 +70,10 @@ func (f *fakeLayouts) getFiles(method string) (files []object.FileID) {
 func (f *fakeLayouts) CloseFile(client clientstate.Key, file object.FileID) {
 	f.recordCall(layoutCall{method: "CloseFile", client: client, file: file})
 }
+
+func (f *fakeLayouts) GuardFile(object.FileID, clientstate.Key, clientstate.Key, bool, time.Time) {}
+
+func (f *fakeLayouts) RecordLockGrant(clientstate.Key, object.FileID, bool) {}
 
 func (f *fakeLayouts) CheckExclusion(object.FileID) error { return nil }
 

@@ -117,12 +117,17 @@ func (c *compound) protectDirtyPages() {
 	}
 }
 
-// protectKilledWrites follows a reclaim or a reconnect of client, for the files that recordStateRecovery omits.
+// protectKilledWrites follows any other recovery of client, for the files that recordStateRecovery omits.
 func (c *compound) protectKilledWrites(client clientstate.Key) {
 	if c.sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) && c.sessions.GetDataPath(client) == clientstate.PathDirect {
 		c.sizeRefreshes.RecordOtherRecovery(time.Now(), client)
 		c.opens.DelayAccessAfterRecovery(client, openstate.DelayNewWriters, time.Now().Add(flushbarrier.WriteBackTimeout))
 	}
+}
+
+// ProtectKilledWrite follows the return of a layout of file, for which a write of client may have waited.
+func (s *Server) ProtectKilledWrite(client clientstate.Key, file object.FileID) {
+	s.opens.GuardAfterReturn(client, file, time.Now().Add(flushbarrier.WriteBackTimeout))
 }
 
 // examineUnlock precedes a LOCKU. An exit releases its locks with one for the whole file, even if it has skipped its flush.

@@ -44,6 +44,7 @@ func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID, max
 		return errRetryAtOnce
 	}
 	c.recordStateRecovery(c.client, c.layouts.RecordStateRecovery)
+	c.protectKilledWrites(c.client)
 	if !c.opens.RequestReopen(c.client, file, stateID) {
 		return nil
 	}

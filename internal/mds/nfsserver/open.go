@@ -37,7 +37,7 @@ type opening struct {
 }
 
 func decodeShares(access nfs4.ShareAccess, deny nfs4.ShareDeny) (openstate.Share, openstate.Share, error) {
-	access &^= delegationPreferenceBits | nfs4.ShareAccessAsOwner | nfs4.ShareAccessPush | nfs4.ShareAccessExecute
+	access &^= delegationPreferenceBits | nfs4.ShareAccessAsOwner | nfs4.ShareAccessPush | nfs4.ShareAccessExecute | nfs4.ShareAccessAppend
 	if access == 0 || access > nfs4.ShareAccessBoth || deny > nfs4.ShareDenyBoth {
 		return 0, 0, nfs4.ErrInval
 	}
@@ -52,6 +52,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	o := opening{compound: c, args: args, result: newOpenResult(args)}
 	o.request = openstate.OpenRequest{Client: c.client, UID: c.principal, Owner: args.Owner.Owner, IsReclaim: args.Claim == nfs4.ClaimPrevious}
 	o.request.IsExecution = args.ShareAccess&nfs4.ShareAccessExecute != 0
+	o.request.IsAppender = args.ShareAccess&nfs4.ShareAccessAppend != 0
 	o.request.ReceivesPushes = args.ShareAccess&nfs4.ShareAccessPush != 0
 	o.request.MayMissPushReceiver = c.hasInheritedPushLease()
 	if o.request.ReceivesPushes && c.hasRequest {

@@ -88,7 +88,9 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 		h.lockOwners = append(h.lockOwners, owner)
 	}
 	owner.open, owner.locks = parent, locks
-	delete(f.skippedFlushes, request.Client) // Linux flushes the file after each grant.
+	if !request.IsReclaim {
+		t.recordLockGrant(f, request.Client, request.Lock.IsExclusive)
+	}
 	t.saveRecord(f, h)
 	return advanceSequence(&owner.stateID), nil
 }

@@ -73,13 +73,13 @@ func (t *Table) admitLock(f *file, request LockRequest, owner string) error {
 		waiter.precedence = f.waiters[position].precedence
 	}
 	// The queue may be waiting for the flush that follows this grant.
-	if err == nil && isBlocking && f.skippedFlushes[request.Client].scope < DelayWriters {
+	if err == nil && isBlocking && f.skippedFlushes[request.Client].scope == 0 {
 		err = f.checkQueue(position, waiter)
 	}
 	if err == nil && !request.IsReclaim {
 		err = t.observer.CheckExclusion(f.id)
 	}
-	if err == nil && !request.IsReclaim && f.hasSkippedFlush(request.Client, getLockScope(request.Lock)) {
+	if err == nil && !request.IsReclaim && f.isLockDelayed(request.Client, request.Lock) {
 		err = nfs4.ErrDelay
 	}
 	var replacement []*lockWaiter

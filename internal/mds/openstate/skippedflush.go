@@ -15,6 +15,7 @@ import (
 // With the option sync, that leaves two kinds of pages dirty until the periodic write-back: stores to a shared mapping,
 // which readers must see, and those of a write in which the process was killed, which only must not undo a later change.
 // Only a call that is ordered after the exit has to wait. Each dirty page references its open, so the end of that open ends the wait.
+// Without a mapping, opens and locks do not wait, and a flushbarrier.Guard protects their changes.
 
 // DelayScope selects the calls of other clients that wait for a skipped flush. Each scope includes the lower ones.
 type DelayScope int
@@ -22,8 +23,6 @@ type DelayScope int
 const (
 	// DelayNewWriters delays an open for writing and a truncate by name.
 	DelayNewWriters DelayScope = iota + 1
-	// DelayWriters also delays an exclusive lock.
-	DelayWriters
 	// DelayReaders also delays every other open and lock, for as long as the host may have the file mapped.
 	DelayReaders
 	// DelayAll is DelayReaders for a host that may lack sync, whose pages can be dirty without a mapping.
@@ -85,34 +84,76 @@ func (t *Table) delayAccess(f *file, client clientstate.Key, flush skippedFlush)
 	f.skippedFlushes[client] = flush
 }
 
-// hasSkippedFlush reports whether a call of client, whose lowest scope is scope, must wait for another host.
-func (f *file) hasSkippedFlush(client clientstate.Key, scope DelayScope) bool {
+// GuardAfterReturn is DelayAccessAfterRecovery for the return of a layout of one file. A mark covers a file that may be mapped.
+func (t *Table) GuardAfterReturn(client clientstate.Key, id object.FileID, deadline time.Time) {
+	t.visitHolder(client, id, func(f *file, h *holder) {
+		if !h.isMappable() {
+			t.delayAccess(f, client, skippedFlush{DelayNewWriters, deadline})
+		}
+	})
+}
+
+func (f *file) removeEndedFlushes() {
 	maps.DeleteFunc(f.skippedFlushes, func(writer clientstate.Key, flush skippedFlush) bool {
 		h := f.holderByClient[writer]
 		return h == nil || h.getAccess()&ShareWrite == 0 || time.Now().After(flush.deadline)
 	})
+}
+
+// mayHaveConfirmedPages reports whether the skipped flush of writer can concern more than a killed write.
+func (f *file) mayHaveConfirmedPages(writer clientstate.Key) bool {
+	return f.skippedFlushes[writer].scope == DelayAll || f.holderByClient[writer].isMappable()
+}
+
+// isWaitingForLock reports whether client will flush the file after a grant, but not before it, which a guard could not refuse.
+func (f *file) isWaitingForLock(client clientstate.Key) bool {
+	return slices.ContainsFunc(f.waiters, func(waiter *lockWaiter) bool { return waiter.client == client && f.isGrantable(waiter) })
+}
+
+// hasSkippedFlush reports whether another host than client has a skipped flush for which isDelaying is true.
+func (f *file) hasSkippedFlush(client clientstate.Key, isDelaying func(writer clientstate.Key, scope DelayScope) bool) bool {
+	f.removeEndedFlushes()
 	for writer, flush := range f.skippedFlushes {
-		if writer != client && flush.scope >= scope && (scope < DelayReaders || flush.scope == DelayAll || f.holderByClient[writer].isMappable()) {
+		if writer != client && isDelaying(writer, flush.scope) {
 			return true
 		}
 	}
 	return false
 }
 
-// getOpenScope returns the lowest scope that delays new access.
-func getOpenScope(access Share) DelayScope {
-	if access&ShareWrite != 0 {
-		return DelayNewWriters
-	}
-	return DelayReaders
+func (f *file) isOpenDelayed(client clientstate.Key, access Share) bool {
+	return f.hasSkippedFlush(client, func(writer clientstate.Key, scope DelayScope) bool {
+		return (access&ShareWrite != 0 || scope >= DelayReaders) && f.mayHaveConfirmedPages(writer)
+	})
 }
 
-// getLockScope returns the lowest scope that delays lock.
-func getLockScope(lock rangelock.Lock) DelayScope {
-	if lock.IsExclusive {
-		return DelayWriters
+// isAnonymousAccessDelayed is isOpenDelayed for a call that no guard can precede.
+func (f *file) isAnonymousAccessDelayed(client clientstate.Key, access Share) bool {
+	return f.isOpenDelayed(client, access) || f.hasSkippedFlush(client, func(clientstate.Key, DelayScope) bool { return access&ShareWrite != 0 })
+}
+
+func (f *file) isLockDelayed(client clientstate.Key, lock rangelock.Lock) bool {
+	return f.hasSkippedFlush(client, func(writer clientstate.Key, scope DelayScope) bool {
+		return scope >= DelayReaders && f.mayHaveConfirmedPages(writer) || lock.IsExclusive && f.skippedFlushes[client].scope == 0 && f.isWaitingForLock(writer)
+	})
+}
+
+// guardSuccessor precedes the first open for writing by successor, or its exclusive lock.
+func (t *Table) guardSuccessor(f *file, successor clientstate.Key, mustWait bool) {
+	f.removeEndedFlushes()
+	for writer, flush := range f.skippedFlushes {
+		if writer != successor && !f.mayHaveConfirmedPages(writer) {
+			t.observer.GuardFile(f.id, writer, successor, mustWait, flush.deadline)
+		}
 	}
-	return DelayReaders
+}
+
+func (t *Table) recordLockGrant(f *file, client clientstate.Key, isExclusive bool) {
+	delete(f.skippedFlushes, client) // Linux flushes the file after each grant.
+	if isExclusive {
+		t.guardSuccessor(f, client, false)
+	}
+	t.observer.RecordLockGrant(client, f.id, isExclusive)
 }
 
 func (h *holder) isMappable() bool {

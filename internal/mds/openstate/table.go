@@ -61,6 +61,11 @@ type DataObserver interface {
 	CheckExclusion(file object.FileID) error
 	// HasUnfinishedWrites reports whether the size in the inode of file may lack writes that a client has already made.
 	HasUnfinishedWrites(file object.FileID) bool
+	// GuardFile reports that host may write back a killed write until deadline, which must not undo the changes of successor.
+	// mustWait means that successor is not known to append or to hold a lock.
+	GuardFile(file object.FileID, host, successor clientstate.Key, mustWait bool, deadline time.Time)
+	// RecordLockGrant reports that client has got a new lock of file.
+	RecordLockGrant(client clientstate.Key, file object.FileID, isExclusive bool)
 	// CloseFile reports that client closed its last open of file.
 	CloseFile(client clientstate.Key, file object.FileID)
 	// DeleteFile reports that file has no link and no open, and never will

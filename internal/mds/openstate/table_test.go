@@ -2,6 +2,7 @@ package openstate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,6 +33,10 @@ type fakeEnvironment struct {
 func (e fakeEnvironment) HasClient(client clientstate.Key) bool { return client != e.goneClient }
 
 func (fakeEnvironment) IsGraceActive() bool { return false }
+
+func (fakeEnvironment) GuardFile(object.FileID, clientstate.Key, clientstate.Key, bool, time.Time) {}
+
+func (fakeEnvironment) RecordLockGrant(clientstate.Key, object.FileID, bool) {}
 
 func (fakeEnvironment) CheckExclusion(object.FileID) error { return nil }
 

@@ -34,6 +34,7 @@ const (
 	PrefixInterruptedFlush  Prefix = 'F' // file, client: a Linux host must repeat a flush
 	PrefixUndeliveredGrant  Prefix = 'U' // client, file: the client never received the layout of its intent
 	PrefixLostFlush         Prefix = 'G' // file: a Linux host could not repeat a flush
+	PrefixWriteGuard        Prefix = 'W' // file, client: what a Linux host's late write-back must not undo
 	PrefixLinuxLayout       Prefix = 'Y' // client, file: a layout of a Linux host
 	PrefixHiddenTail        Prefix = 'H' // file: a Linux host's flush through the metadata server has left holes
 	PrefixExpiredOpens      Prefix = 'O' // client: the files that it had open when its lease expired

@@ -20,6 +20,8 @@ const (
 	ShareAccessPush ShareAccess = 0x08000000
 	// ShareAccessExecute is private, and marks a running program. It excludes the write access of other clients.
 	ShareAccessExecute ShareAccess = 0x04000000
+	// ShareAccessAppend is private, and marks an open with O_APPEND and without O_TRUNC.
+	ShareAccessAppend ShareAccess = 0x00800000
 )
 
 // ShareDeny is the access that an open denies to other opens.

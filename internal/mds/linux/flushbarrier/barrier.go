@@ -75,6 +75,7 @@ type Barrier struct {
 	// IndirectGrants has the grant of each host with an indirect layout.
 	IndirectGrants map[clientstate.Key]*IndirectGrant
 	LastExtension  Extension
+	Guards         map[clientstate.Key]*Guard
 	Repetitions    map[clientstate.Key]*Repetition
 	// HasUncommittedFlush means that the mirrors may hold growth from an interrupted flush, which the size does not cover yet.
 	HasUncommittedFlush bool

@@ -39,6 +39,10 @@ func (k markKey) encode() []byte {
 	return records.MakeKey(records.PrefixInterruptedFlush, uint64(k.file), uint64(k.client))
 }
 
+func decodeMarkKey(key []byte) markKey {
+	return markKey{object.FileID(records.GetKeyField(key, 0)), clientstate.Key(records.GetKeyField(key, 1))}
+}
+
 func makeLossKey(file object.FileID) []byte {
 	return records.MakeKey(records.PrefixLostFlush, uint64(file))
 }
@@ -159,9 +163,7 @@ func (t *Table) loadLosses(checkFile func(object.FileID) error) error {
 func (t *Table) loadMarks(restoreMark func(object.FileID, clientstate.Key, flushbarrier.Checkpoint) error) error {
 	checkpointByKey := map[markKey]flushbarrier.Checkpoint{}
 	if err := records.ScanValues(t.leader, records.MakeKey(records.PrefixInterruptedFlush), func(key []byte, checkpoint *flushbarrier.Checkpoint) {
-		file := object.FileID(records.GetKeyField(key, 0))
-		client := clientstate.Key(records.GetKeyField(key, 1))
-		checkpointByKey[markKey{file, client}] = *checkpoint
+		checkpointByKey[decodeMarkKey(key)] = *checkpoint
 	}); err != nil {
 		return err
 	}

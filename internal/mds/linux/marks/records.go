@@ -19,13 +19,16 @@ func (t *Tracker) storeMark(now time.Time, file object.FileID, client clientstat
 	}
 }
 
-// LoadRecords restores the marks and the lost flushes of earlier terms.
+// LoadRecords restores the guards, the marks and the lost flushes of earlier terms.
 func (t *Tracker) LoadRecords() error {
 	checkFile := func(file object.FileID) error {
 		entry, err := t.Files.Lock(file)
 		if err == nil {
 			t.Files.Unlock(entry)
 		}
+		return err
+	}
+	if err := t.Records.LoadGuards(t.restoreGuard); err != nil {
 		return err
 	}
 	return t.Records.Load(checkFile, t.restoreMark)
@@ -58,6 +61,9 @@ func (t *Tracker) restoreMark(file object.FileID, client clientstate.Key, checkp
 func (t *Tracker) DeleteRecords(entry *filestate.Entry) {
 	for client := range entry.Barrier.Marks {
 		t.RemoveMark(entry, client)
+	}
+	for host := range entry.Barrier.Guards {
+		t.RemoveGuard(entry, host)
 	}
 	t.Records.ClearLoss(entry.File.ID)
 }

@@ -24,7 +24,14 @@ func (t *Tracker) watchMark(entry *filestate.Entry, client clientstate.Key, mark
 	if mark.Suspect == nil {
 		delay = 0
 	}
-	// The pin keeps the mark in memory.
+	t.startReview(entry, delay, func() bool {
+		t.reviewMark(entry, client, mark)
+		return entry.Barrier.Marks[client] == mark
+	})
+}
+
+// startReview calls review after delay, and again for as long as it returns true. entry stays in memory meanwhile.
+func (t *Tracker) startReview(entry *filestate.Entry, delay time.Duration, review func() bool) {
 	t.Files.Pin(entry)
 	time.AfterFunc(delay, func() {
 		select {
@@ -34,8 +41,8 @@ func (t *Tracker) watchMark(entry *filestate.Entry, client clientstate.Key, mark
 		}
 		t.Files.Resume(entry)
 		defer t.Files.Unlock(entry)
-		for t.reviewMark(entry, client, mark); entry.Barrier.Marks[client] == mark && t.SleepUnlocked(entry, pollInterval); {
-			t.reviewMark(entry, client, mark)
+		for isPending := review(); isPending && t.SleepUnlocked(entry, pollInterval); {
+			isPending = review()
 		}
 	})
 }
@@ -109,6 +116,7 @@ func (t *Tracker) RemoveMark(entry *filestate.Entry, client clientstate.Key) {
 func (t *Tracker) CloseMark(entry *filestate.Entry, client clientstate.Key) {
 	endReclaimDelay(entry, client)
 	delete(entry.Barrier.Repetitions, client)
+	t.RemoveGuard(entry, client)
 	if mark := entry.Barrier.Marks[client]; mark != nil && !mark.IsWriterLost && t.Sessions.HasClient(client) {
 		t.RemoveMark(entry, client)
 	}
