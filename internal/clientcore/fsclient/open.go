@@ -21,6 +21,9 @@ import (
 // File is open, other clients' writers get ETXTBSY. So does the open while such a writer exists.
 const OpenForExecution = 0x20
 
+// OpenForAppends is a flag that only tells the metadata server to expect appends, as os.O_APPEND does too. It is no flag of open(2).
+const OpenForAppends = 0x10
+
 // OpenHandle opens a regular file. flag is as for OpenFile, without os.O_CREATE.
 func (c *Client) OpenHandle(ctx context.Context, handle Handle, flag int) (*File, error) {
 	request := openRequest{target: location{base: handle}, isByHandle: true, flag: flag &^ (os.O_CREATE | os.O_EXCL)}
@@ -261,7 +264,7 @@ func (c *Client) newOpenArgs(file *File, claim nfs4.ClaimType) nfs4.OpenArgs {
 	if file.flag&OpenForExecution != 0 {
 		args.ShareAccess |= nfs4.ShareAccessExecute
 	}
-	if file.flag&(os.O_APPEND|os.O_TRUNC) == os.O_APPEND {
+	if file.flag&(os.O_APPEND|OpenForAppends) != 0 && file.flag&os.O_TRUNC == 0 {
 		args.ShareAccess |= nfs4.ShareAccessAppend
 	}
 	if c.getKernelCache() != nil {

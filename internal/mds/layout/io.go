@@ -176,7 +176,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	if err := m.writeMirrors(ctx, entry, writer, grant, offset, data); err != nil {
 		return err
 	}
-	if marks.RecordServerWrite(entry, client, write.EndOffset); !isUnstable {
+	if m.marks.RecordServerWrite(entry, client, write.EndOffset); !isUnstable {
 		marks.RecordServerFlush(entry, client)
 	}
 	m.tails.RecordWrite(entry, client, offset, offset+uint64(len(data)), isUnstable)

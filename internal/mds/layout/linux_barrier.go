@@ -135,7 +135,7 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	// A grant or a change of the attributes reveals the whole size.
 	isBehindHoles := func() bool { return waiter != recovery.ServerWriter && entry.HiddenTail.HasHoles() }
 	isBlocked := func() bool {
-		isBehindOthers := barrier.IsBlockingChanges(client, entry.File.Intent.Client) || barrier.IsBehindGuard(client)
+		isBehindOthers := barrier.IsBlockingChanges(client, entry.File.Intent.Client) || m.isBehindGuard(entry, client, waiter)
 		return isBehindOthers && !isContinuing() || isBehindOwnMark() || isBehindHoles()
 	}
 	if waiter != recovery.ServerWriter {

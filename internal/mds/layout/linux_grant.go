@@ -8,7 +8,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -36,12 +35,7 @@ func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key
 		m.marks.MarkPossibleInterruption(entry, client) // Only a read layout lets two flushes of one mount ask at once.
 	}
 	m.marks.ExpediteSuspect(entry, client)
-	if dirty := marks.FindDirtyRange(entry, client); dirty != nil {
-		dirty.RecordGrant(grant)
-	}
-	if repetition := entry.Barrier.Repetitions[client]; repetition != nil {
-		repetition.Grants = append(repetition.Grants, grant)
-	}
+	m.marks.RecordDirectGrant(entry, client, grant)
 	grant.Time = time.Now()
 	grant.IsForFlush = grant.IsForFlush || isForFlush
 	if !m.Registry.HasSpareSpace() {

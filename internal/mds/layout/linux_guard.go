@@ -8,6 +8,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -39,6 +40,15 @@ func (m *Manager) RecordLockGrant(client clientstate.Key, file object.FileID, is
 // A client whose change has caused the recall already writes beside that process, so nothing orders it after the kill.
 func (m *Manager) mayHideKilledWrite(entry *filestate.Entry, client clientstate.Key) bool {
 	return entry.Barrier.Marks[client] != nil && m.marks.HasSyncMounts(client) && entry.ChangeCount == 0 && time.Since(entry.ContentionTime) > holdTimeout
+}
+
+// isBehindGuard reports whether a change by client must wait. The truncate of an empty file need not, because that is how a shell opens a lock file.
+func (m *Manager) isBehindGuard(entry *filestate.Entry, client, waiter clientstate.Key) bool {
+	if !entry.Barrier.IsBehindGuard(client) {
+		return false
+	}
+	inode, err := m.Namespace.GetInode(entry.File.ID)
+	return waiter != recovery.AttributeWaiter || err != nil || inode.Size > 0 || entry.File.MayHaveUncommittedWrites()
 }
 
 // admitAppend ends the wait of client for a guard if its write at offset follows the file's content.

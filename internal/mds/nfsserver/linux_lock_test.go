@@ -178,8 +178,9 @@ func TestSizeRefreshDelaysOnlyFilesThatAnExitCanLeaveDirty(t *testing.T) {
 	}
 	for _, written := range []*linuxDescriptor{mapped, writeOnly} {
 		require.Equal(t, nfs4.ErrDelay, log.writer.trySetSize(testOpen{file: written.file}, 0))
-		require.Equal(t, nfs4.ErrDelay, log.writer.getOpenStatus(written.file, nfs4.ClaimFH, nfs4.ShareAccessWrite, 0))
 	}
+	require.Equal(t, nfs4.ErrDelay, log.writer.getOpenStatus(mapped.file, nfs4.ClaimFH, nfs4.ShareAccessWrite, 0))
+	require.Equal(t, nfs4.OK, log.writer.getOpenStatus(writeOnly.file, nfs4.ClaimFH, nfs4.ShareAccessWrite, 0), "a guard delays its overwrites instead")
 	for _, clean := range []*linuxDescriptor{log.linux, writeOnly, unlockedAfter} {
 		require.Equal(t, nfs4.OK, getOpenStatus(clean))
 	}

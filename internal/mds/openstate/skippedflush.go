@@ -73,8 +73,13 @@ func (t *Table) DelayAccessAfterUnlock(client clientstate.Key, id object.FileID,
 	return isExclusive
 }
 
+func (t *Table) isEmpty(f *file) bool {
+	inode, err := t.inodes.GetInode(f.id)
+	return err == nil && inode.Size == 0 && !t.observer.HasUnfinishedWrites(f.id)
+}
+
 func (t *Table) delayAccess(f *file, client clientstate.Key, flush skippedFlush) {
-	if inode, err := t.inodes.GetInode(f.id); err == nil && inode.Size == 0 && !t.observer.HasUnfinishedWrites(f.id) {
+	if (flush.scope == DelayAll || f.holderByClient[client].isMappable()) && t.isEmpty(f) {
 		return // Nobody writes the file, which serves only as a lock.
 	}
 	if f.skippedFlushes == nil {
@@ -128,8 +133,8 @@ func (f *file) isOpenDelayed(client clientstate.Key, access Share) bool {
 }
 
 // isAnonymousAccessDelayed is isOpenDelayed for a call that no guard can precede.
-func (f *file) isAnonymousAccessDelayed(client clientstate.Key, access Share) bool {
-	return f.isOpenDelayed(client, access) || f.hasSkippedFlush(client, func(clientstate.Key, DelayScope) bool { return access&ShareWrite != 0 })
+func (t *Table) isAnonymousAccessDelayed(f *file, client clientstate.Key, access Share) bool {
+	return f.isOpenDelayed(client, access) || f.hasSkippedFlush(client, func(clientstate.Key, DelayScope) bool { return access&ShareWrite != 0 && !t.isEmpty(f) })
 }
 
 func (f *file) isLockDelayed(client clientstate.Key, lock rangelock.Lock) bool {

@@ -13,7 +13,7 @@ const RepetitionTimeout = maxPausedDuration
 // No quota refuses it: if the declaration is false, close has succeeded already, and no program would get the error.
 // It outlasts the Mark, which ends early if no server knows the dirty pages.
 type Repetition struct {
-	// StartSize is the file's recorded size at the interruption.
+	// StartSize is the file's size before the host's first write after the interruption.
 	StartSize uint64
 	// Grants are the host's direct grants since then.
 	Grants []*Grant

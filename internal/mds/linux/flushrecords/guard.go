@@ -16,7 +16,7 @@ func makeGuardKey(file object.FileID, host clientstate.Key) []byte {
 
 // StoreGuard adds or replaces the record of the guard against host on file.
 func (t *Table) StoreGuard(file object.FileID, host clientstate.Key, guard *flushbarrier.Guard) {
-	records.Set(t.leader, makeGuardKey(file, host), guard)
+	t.storeValue(makeGuardKey(file, host), guard)
 }
 
 // DeleteGuard undoes StoreGuard.

@@ -92,8 +92,12 @@ func (t *Table) updateRecord(key markKey) {
 		records.Delete(t.leader, key.encode())
 		return
 	}
+	t.storeValue(key.encode(), &checkpoint)
+}
+
+func (t *Table) storeValue(key []byte, value xdr.Value) {
 	var batch metastore.Batch
-	records.SetValue(&batch, key.encode(), &checkpoint)
+	records.SetValue(&batch, key, value)
 	t.leader.Submit(&batch)
 }
 

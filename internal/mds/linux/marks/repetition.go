@@ -45,9 +45,30 @@ func (t *Tracker) ReviewRepetition(entry *filestate.Entry, client clientstate.Ke
 	}
 }
 
-// RecordServerWrite follows a write of client through the metadata server, up to endOffset.
-func RecordServerWrite(entry *filestate.Entry, client clientstate.Key, endOffset uint64) {
-	if repetition := entry.Barrier.Repetitions[client]; repetition != nil {
+// findRepetition returns the repetition of client, or nil. Until it starts, the size can still be recovered from the mirrors.
+func (t *Tracker) findRepetition(entry *filestate.Entry, client clientstate.Key) *flushbarrier.Repetition {
+	repetition := entry.Barrier.Repetitions[client]
+	if repetition != nil && len(repetition.Grants) == 0 && repetition.ServerWriteEnd == 0 {
+		if inode, err := t.Namespace.GetInode(entry.File.ID); err == nil {
+			repetition.StartSize = inode.Size
+		}
+	}
+	return repetition
+}
+
+// RecordDirectGrant precedes the first write of client under grant.
+func (t *Tracker) RecordDirectGrant(entry *filestate.Entry, client clientstate.Key, grant *flushbarrier.Grant) {
+	if dirty := FindDirtyRange(entry, client); dirty != nil {
+		dirty.RecordGrant(grant)
+	}
+	if repetition := t.findRepetition(entry, client); repetition != nil {
+		repetition.Grants = append(repetition.Grants, grant)
+	}
+}
+
+// RecordServerWrite follows a write of client through the metadata server up to endOffset, and precedes its change of the size.
+func (t *Tracker) RecordServerWrite(entry *filestate.Entry, client clientstate.Key, endOffset uint64) {
+	if repetition := t.findRepetition(entry, client); repetition != nil {
 		repetition.ServerWriteEnd = max(repetition.ServerWriteEnd, endOffset)
 	}
 }

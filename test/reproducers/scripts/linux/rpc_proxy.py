@@ -6,6 +6,8 @@ import threading
 LAST_FRAGMENT_FLAG = 1 << 31
 # The result of a TEST_STATEID with one NFS4ERR_BAD_STATEID, which precedes the OPEN of a recovery.
 FAILED_TEST_STATEID = b"".join(word.to_bytes(4, "big") for word in (55, 0, 1, 10025))
+# The results of a PUTFH and a LAYOUTRETURN.
+ACCEPTED_LAYOUT_RETURN = b"".join(word.to_bytes(4, "big") for word in (22, 0, 51, 0))
 
 
 def read_records(connection):
@@ -41,6 +43,8 @@ class PartitionProxy:
     @contextlib.contextmanager
     def hold_reply(self, pattern, blocks_later_replies=True):
         """Delays the first reply that contains pattern until the end of the block. Yields the event of its arrival."""
+        self.is_reply_held.clear()
+        self.is_reply_released.clear()
         self.blocks_later_replies, self.held_pattern = blocks_later_replies, pattern
         yield self.is_reply_held
         self.is_reply_released.set()
