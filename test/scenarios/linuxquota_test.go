@@ -83,6 +83,7 @@ func TestQuotaOfSyncHostAppliesAgainAfterTheRepetition(t *testing.T) {
 		interruptFlushAndFillQuota(t, c, writer)
 		require.NoError(t, writer.TryWriteThroughMDS(0, []byte("header")))
 		require.NoError(t, writer.TryWriteThroughMDS(flushBytes, []byte("x")))
+		writer.CommitThroughMDS()
 		require.ErrorIs(t, writer.TryWriteThroughMDS(flushBytes+1, []byte("x")), nfs4.ErrDQuot)
 	})
 }

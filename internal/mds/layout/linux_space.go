@@ -19,11 +19,11 @@ func (m *Manager) checkWriteQuota(entry *filestate.Entry, client clientstate.Key
 }
 
 // isExemptFromQuota reports whether client may write up to size although the quota is reached. An overwrite needs no bytes.
-// Only a host that uses layouts without sync may grow the file, to repeat an interrupted flush whose error no program would get.
+// Only a host that uses layouts may grow the file, to repeat an interrupted flush whose error perhaps no program would get.
 func (m *Manager) isExemptFromQuota(entry *filestate.Entry, client clientstate.Key, size uint64) bool {
 	if m.marks.HasSyncMounts(client) || m.Sessions.GetDataPath(client) == clientstate.PathRelayed {
 		inode, err := m.Namespace.GetInode(entry.File.ID)
-		return err == nil && size <= inode.Size
+		return err == nil && size <= inode.Size || entry.Barrier.Repetitions[client].AdmitsSize(size)
 	}
 	mark := entry.Barrier.Marks[client]
 	if mark == nil || mark.IsUnconfirmed() {
