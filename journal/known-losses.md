@@ -32,7 +32,7 @@ Most of the repeated runs below precede the fixes of those regressions.
 | 69 | Copied zeros give `EIO` | Fixed | The copy stores its progress in the target's header (current prefix); the MDS serves that prefix, holes and reused targets included | TestCopiedZerosSurviveLossOfCompleteMirror, TestCopyIntoFormerMirrorSurvivesLossOfCompleteMirrors: 3 of 3 each | [current-prefix](current-prefix.md) |
 | 75 | Linux: zeros without `sync` | Limit | Linux writes back ranges in any order, and ignores a smaller size while it has a dirty page | `linux/partial-write-back-shows-zeros`, `linux/dirty-page-hides-truncate`: the same 65,536 and 4,096 zeros on knfsd | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 76 | FUSE: zeros after a truncate | Fixed; remainder is a limit | Push; the end page is dropped before the size falls; a truncate waits until each mount holds its writes back. Limit: a preempted reader (filemap_read). | truncate-zeroes-spliced-page, sendfile-beside-read-writer-gives-zeros, read-beside-cached-write-gives-zeros, truncate-overtakes-cached-write | [cache-guard](cache-guard.md) |
-| 77 | Linux: a quota is exceeded | Fixed | With linux-sync no exemption; a recall sends the refused write through the MDS, which gives EDQUOT. A host that has lost linux-sync and has not mounted again keeps the exemption | Its 4 scripts, direct: 3 of 3 on each of 6.1 and 6.12 | [linux-sync-hosts](linux-sync-hosts.md) |
+| 77 | Linux: a quota is exceeded | Fixed | With linux-sync, only the one flush that a fault has interrupted is exempt. A host that has lost linux-sync and has not mounted again keeps the exemption | Its 4 scripts, direct: 3 of 3 on each of 6.1 and 6.12 | [linux-sync-hosts](linux-sync-hosts.md) |
 | 78 | Linux: an exit during a reclaim | Fixed | A relayed flush needs no layout, so an exiting process waits for it | `linux/exit-during-reclaim-skips-flush`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 79 | Linux: `ftruncate` to the cached size | Fixed under a lock; limit without one | Size refresh. Without a lock, nfs_setattr sends no size | linux/locked-truncate-does-nothing: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed at least 1 of 1 on each | [linux-size-refresh](linux-size-refresh.md) |
 | 80 | Linux: an open beside a writer | Limit | Linux defers the invalidation while it has the file open for writing | `linux/open-beside-writer-shows-old-pages` fails alike on knfsd | [relayed-linux-hosts](relayed-linux-hosts.md) |

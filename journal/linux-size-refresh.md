@@ -57,7 +57,7 @@ A forced write-back before the exits gives a hang at the same step: the clean jo
 
 - **A killed `write`.** The first version delayed only files with `O_RDWR`. But a busy writer waits in `write` through every recovery, and a kill then leaves its page dirty.
   The write-back overwrote another host's saved append for 1 of 40 killed jobs, in 2 of 2 runs. Writers of the other files now wait too, and their readers do not.
-  `linux/kill-during-size-refresh-keeps-later-writes` has the case. The recovery for a [read after a truncate](read-beyond-truncate-gives-zeros.md) still protects only locked files.
+  `linux/kill-during-size-refresh-keeps-later-writes` has the case.
 - **A lost notification.** A recovery drains the backchannel, so CB_NOTIFY_LOCK for another file got `NFS4ERR_DELAY`, and its waiter slept for 30 s.
   The MDS now repeats it (`linux/size-refresh-drops-lock-notification`).
 - **A separate lock file.** The first version deleted the refusal of overlapping GETATTRs, on the wrong guess that such an append sends none. Beside renames, 18 of 200 records were then lost, against none before.
@@ -65,4 +65,4 @@ A forced write-back before the exits gives a hang at the same step: the clean jo
   That passed 9 of 9 runs. Such an append stays unsafe, as one without a lock is: with `CALL=setxattr`, 1 to 9 records were lost in 7 runs, and 2 to 4 in 3 runs of ca1c134a.
 - **Hosts that have lost `linux-sync`.** Each refresh marked all their other files, so two hosts with several locked logs blocked each other for over 200 s. Files with locks now get no mark.
 - **A killed `write` under a separate lock file** overwrote 5 of 120 saved appends. Such a LOCKU now also delays the changes of the host's shared files without locks.
-- **Still open:** the LOCKU of a live process equals that of an exit. Beside a busy log, the next writer waited after 22 of 40 unlocks.
+- **The LOCKU of a live process** equals that of an exit. Beside a busy log, the next writer waited after 22 of 40 unlocks. A [guard](killed-linux-writes.md) has replaced that wait for `O_WRONLY`.

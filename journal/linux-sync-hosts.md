@@ -14,7 +14,7 @@ A mark had two parts: evidence of certain dirty pages, and a timer for the pages
 |---|---|
 | No marks on a host with `sync` | The prototype lost another host's write in `linux/mapped-close-during-pause`. |
 | No marks on a file without an `O_RDWR` open | Not built. The late write-back of a process that is killed during a DS fault would undo later writes. |
-| **Keep the evidence, drop the timer** | Chosen. A process that is killed in the milliseconds in which a recall interrupts its `write` without a trace is not covered. A [recovery](linux-size-refresh.md) has its own wait. |
+| **Keep the evidence, drop the timer** | Chosen. A [killed write](killed-linux-writes.md) that leaves no trace has its own protection. |
 
 The access of an open is no guide, because Linux merges `O_RDONLY` and `O_WRONLY` into one. The MDS records whether one OPEN asked for both.
 A recall that starts after the host's unlock, while another client has the lock, needs no timer either.
@@ -31,11 +31,26 @@ because a page that is rewritten before its COMMIT counts twice. That wait now n
 
 ## Quotas
 
-A DS can make Linux report only `EIO`. So the MDS answers a refused write with a recall, which cancels it. The host repeats it, is refused a layout,
-and gets `EDQUOT` from the MDS's own WRITE. Without `sync` that recall would let a `close` succeed, so a host that has lost the declaration keeps the count of 0 and the exemption.
+A DS can make Linux report only `EIO`.
 
-- The exemption is replaced by the rule that an overwrite needs no quota.
+| Answer to a refused write | With `sync` | Without it |
+|---|---|---|
+| A recall cancels it, and the repetition goes through the MDS (081a30b4) | `EDQUOT` | `close` succeeds, and the data is lost. |
+| **A count of 0, and then the recall** | `EIO`, and `EDQUOT` from the next write | `close` fails. |
+
+The first design was withdrawn, because one forgotten mount option lost data without a fault.
+
+- An overwrite needs no quota.
+- After a fault, `close` may have succeeded. Without an exemption, `linux/quota-keeps-interrupted-close` kept 8 KiB of 2 MiB. A host with `sync` can send the same requests,
+  so one of them must lose. The first flush that extends the file is therefore exempt: one `write` with `sync`, instead of all writes for 80 s.
 - An interrupted flush has no LAYOUTCOMMIT. Its reservation now lasts until a mirror has shown what it stored, also through a later grant.
   A writer that needs the bytes causes that query, so it no longer [waits for a stopped mirror](concurrent-linux-writers-exceed-quota.md).
-- **Cost:** Linux 6.1 repeats no canceled `O_DIRECT` write, so by its source that write returns 0 instead of `EIO`. The next one gets `EDQUOT`.
 - An error status from the DS would also make Linux repeat the write. It was rejected, because each report would start a repair.
+
+## A false declaration
+
+A mark lasts while there is evidence: statistics or a mirror show unsaved bytes, a flush was refused its layout, or the next flush has a layout and has saved nothing yet.
+Without evidence, only the timer could protect readers, and it would delay them for every write-only file.
+
+Relaying a host that seems to lack `sync` was not built. No code in `fs/nfs` puts `SB_SYNCHRONOUS` into a request, and the only sign, a late write-back, also follows
+a killed `write`. One canceled job would then cost a correct host its layouts.

@@ -99,6 +99,20 @@ func TestMarkOfWriteOnlyFileEndsWhenTheFlushIsRepeated(t *testing.T) {
 	harness.WaitUntil(t, "the mark ends before its timer", func() bool { return other.TryGetSize() == nil })
 }
 
+func TestMarkOfWriteOnlyFileLastsUntilTheWriteBackIsSaved(t *testing.T) {
+	c, writer, other := startLinuxFlush(t)
+	writer.DowngradeToWriteOnly()
+	writer.ReturnLayoutWithStatistics(flushBytes, 0)
+	writer.GetFlushLayout()
+	for _, mirror := range writer.Mirrors {
+		c.WriteAsLinux(mirror, 0, generateData(1, flushBytes))
+	}
+	require.ErrorIs(t, other.TryGetSize(), nfs4.ErrDelay)
+	require.Equal(t, 1, c.GetStatus().InterruptedFlushCount, "the write-back has no COMMIT")
+	finishLinuxFlush(c, writer)
+	harness.WaitUntil(t, "the mark ends before its timer", func() bool { return other.TryGetSize() == nil })
+}
+
 func TestInterruptedFlushHoldsExactlyItsStoredBytesOfTheQuota(t *testing.T) {
 	t.Parallel()
 	const limitBytes = mebibyte

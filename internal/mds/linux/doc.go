@@ -10,7 +10,7 @@
 //
 // Package layout uses these for the host's flushes:
 //
-//   - flushbarrier decides, without I/O, when a request waits for unsaved pages.
+//   - flushbarrier decides, without I/O, when a request waits for unsaved pages, and when their write-back is refused.
 //   - flushquery asks the mirrors what they have received.
 //   - marks sets and ends those waits, and flushrecords stores them.
 //   - tails hides the holes of a flush through the metadata server.

@@ -58,6 +58,14 @@ func (t *Table) DelayAccessAfterRecovery(client clientstate.Key, mappedScope Del
 			t.delayAccess(f, client, skippedFlush{scope, deadline})
 		})
 	}
+	// The LOCKU of a killed process can be late. Only a guard, which delays no lock, can cover that.
+	for _, id := range t.ListWriteOpens(client) {
+		t.visitHolder(client, id, func(f *file, h *holder) {
+			if h.countedLocks > 0 && !h.isMappable() {
+				t.delayAccess(f, client, skippedFlush{DelayNewWriters, deadline})
+			}
+		})
+	}
 }
 
 // DelayAccessAfterUnlock is DelayAccessAfterRecovery for a file whose use locks order. It precedes an Unlock that may belong to such an exit,

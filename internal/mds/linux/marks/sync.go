@@ -4,6 +4,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
 )
 
 // On a mount with the option sync, a write returns only once its pages are saved, and repeats an interrupted flush
@@ -31,6 +32,10 @@ func (t *Tracker) hasSyncedAllPages(entry *filestate.Entry, client clientstate.K
 		if grant := dirty.FindUnrepeatedGrant(); grant != nil && t.Flushes.QueryFlush(entry, grant).HasFailure() {
 			return false
 		}
+	}
+	// If the declaration is false, this grant is for the write-back after a successful close, which readers must see.
+	if grant := flushquery.FindLayoutGrant(entry, client); grant != nil && grant.IsForFlush && !mark.IsUnconfirmed() && !t.Flushes.QueryFlush(entry, grant).HasSavedWriteBeyond(0) {
+		return false
 	}
 	return !t.isWriteBackPending(entry, mark) && isSettled()
 }

@@ -1,0 +1,32 @@
+# The write-back of a killed Linux write
+
+**Problem.** On a host with layouts and `sync`, a `write` first copies its page, and then waits in `pnfs_update_layout` for any state recovery or LAYOUTRETURN.
+If the process is killed there, its exit skips the flush, and no server gets a request. The periodic write-back can then undo another host's saved write.
+`linux/killed-write-keeps-later-changes` lost all three of its files that way: `other host` became `othtwohost`.
+
+**It is no limit of the client.** On knfsd, three jobs that were killed in a `write` during an outage ended only after it, and undid nothing (one run).
+A WRITE without pNFS is queued at once, and the process waits for its page uninterruptibly.
+
+An idle process with an open descriptor sends the same requests as the killed one: none. The write-back also equals a live write, because `stat`, `close`
+or a lock flushes the page as a stable WRITE. So for each conflict the MDS must either delay the other host or refuse this one.
+
+| Option | Result |
+|---|---|
+| Delay every later writer for 80 s | The first design. Beside a busy log, 7 to 22 of 40 locked appends waited without a fault, and an open for as long as the refreshes recurred. |
+| Refuse every overlapping write | Not built. After an MDS restart, two live hosts that take turns on a file without locks would get `EIO`. |
+| `mdsthreshold`, which Linux checks before the wait | It would relay every write. It is used for [hosts without `linux-sync`](relayed-linux-hosts.md#three-data-paths). |
+| Ask the host: under a write delegation, CB_GETATTR tells whether a page is dirty | Not built. Only an OPEN can carry a delegation. An idle host sends one only in a recovery of all its opens, in which [a restart costs it locks](linux-size-refresh.md). |
+| Cancel the write, and take a quick repetition for a live process | Not built. That is a guess by time, and a `read` of the page repeats it too. |
+| **Refuse after appends and locks; delay other changes** | Chosen: `flushbarrier.Guard`. |
+
+A live process has no reason to overwrite what another host has appended or written under a lock, unless it takes the lock, which ends the guard.
+The guard stores the changed ranges with their commits. Meanwhile Linux hosts write through the MDS, which alone sees their ranges.
+
+- Linux can extend an append to a whole page. The MDS therefore compares the overlap, and refuses only different bytes.
+- Linux flushes before it asks for a lock, and again after the grant. A process that was already waiting makes only the second flush, so it gets the lock first.
+- A Go or FUSE client needs its grant before it tells an offset, so its OPEN states `O_APPEND`.
+
+**Cost.** A new writer that overwrites or truncates without a lock waits, now also after a DS fault or a drain. A refused write-back gives `EIO` to the call that flushed it.
+
+**What no server can order.** Two hosts that both have the file open for writing, without a lock of it, send no request that orders one's write after the other's kill.
+Delaying all their writes after each recall made `linux/fallocate-beside-linux-writer-blocks-file` take 80 s.
