@@ -11,6 +11,6 @@ func newQuorumMutation(name, fileName, original, replacement string) mutation {
 var quorumMutations = []mutation{
 	newQuorumMutation("elect in a used term", "election.go", "e.merged.ElectionTerm >= e.term", "false"),
 	newQuorumMutation("trust every voter", "election.go", "2*trustedCount > e.memberCount", "trustedCount >= 0"),
-	newQuorumMutation("commit on two members alone", "commit.go", "set.IsCommitQuorum(hasEntry) ||", "true ||"),
+	newQuorumMutation("commit on two members alone", "commit.go", "return set.isPairQuorum(", "return isTrusted || set.isPairQuorum("),
 	newQuorumMutation("retire a set with one holder", "set.go", "holderCount > 0 && s.IsWriteQuorum", "holderCount > 0 || s.IsWriteQuorum"),
 }
