@@ -348,6 +348,7 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 
 ## Locks
 
+- [Locks that outlast their lease](expired-locks.md)
 - [A queue for lock waiters](lock-queue.md)
 - [Directory locks (open)](lock-limits.md)
 

@@ -14,3 +14,6 @@ const (
 	DefaultLeasePeriod = 90 * time.Second
 	DefaultGracePeriod = 90 * time.Second
 )
+
+// Identity is a hash of what a client presents in EXCHANGE_ID. Unlike its Key, it outlasts a revocation. It changes when the client restarts.
+type Identity uint64

@@ -62,6 +62,7 @@ func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
 		IsReclaim:  args.Reclaim,
 		IsBlocking: isBlocking,
 
+		LateReclaimer:    c.getLateReclaimer(args.Reclaim),
 		RepeatsDowngrade: args.Reclaim && c.profile.Has(clientstate.RecoversLazily),
 	})
 	denied, err := c.describeConflict(err)

@@ -69,6 +69,9 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 		c.view.IncludePendingChanges()
 		return nil, err
 	}
+	if o.request.Deny != 0 && c.getLateReclaimer(o.request.IsReclaim) != 0 {
+		return nil, nfs4.ErrReclaimBad // Other clients may have opened the file since the expiry.
+	}
 	switch args.Claim {
 	case nfs4.ClaimNull:
 		if err = o.openByName(current); isLinuxWrite {

@@ -68,15 +68,16 @@ func (c *compound) completeReclaim(args *nfs4.ReclaimCompleteArgs) error {
 	c.layouts.CompleteReclaim(c.client)
 	c.protectKilledWrites(c.client)
 	c.opens.CompleteReclaim(c.client)
+	c.opens.DiscardExpiredLocks(c.getLateReclaimer(true))
 	return nil
 }
 
-// checkGrace permits a reclaim only during the client's own grace, and other
+// checkGrace permits a reclaim only during the client's own grace or for its expired locks, and other
 // uses of state only after its RECLAIM_COMPLETE.
 func (c *compound) checkGrace(isReclaim bool) error {
 	switch {
 	case isReclaim && !c.sessions.IsInGrace(c.client):
-		return nfs4.ErrNoGrace
+		return c.checkLateReclaim()
 	case isReclaim:
 		c.request.RecordReclaim()
 	case !c.request.HasCompletedReclaim():

@@ -15,7 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// expiredOpenLifetime is how long a client may stay away after the end of its lease, and still find its unlinked files.
+// expiredOpenLifetime is how long a client may stay away after the end of its lease, and still find its unlinked files and its locks.
 const expiredOpenLifetime = time.Hour
 
 // expiredOpens lists the files that clients had open when their leases expired. Such an open conflicts
@@ -28,13 +28,17 @@ type expiredOpens struct {
 	keptFiles map[object.FileID]struct{}
 	// ownerByMissingClient holds the clients that have missed their grace period, until addOrphansAsExpiredOpens.
 	ownerByMissingClient map[clientstate.Key]string
+	// lockedFilesByIdentity indexes file.expiredLocks.
+	lockedFilesByIdentity map[clientstate.Identity]map[object.FileID]struct{}
 }
 
 type expiredClient struct {
 	recordKey []byte
-	ownerID   string
-	files     []object.FileID
-	endTime   time.Time
+	// identity is the optional second field of recordKey, or zero.
+	identity clientstate.Identity
+	ownerID  string
+	files    []object.FileID
+	endTime  time.Time
 }
 
 func (e *expiredClient) CodeXDR(c *xdr.Codec) {
@@ -50,22 +54,35 @@ func (e *expiredClient) CodeXDR(c *xdr.Codec) {
 func (t *Table) loadExpiredOpens() error {
 	return records.ScanValues(t.leader, records.MakeKey(records.PrefixExpiredOpens), func(key []byte, expired *expiredClient) {
 		expired.recordKey = slices.Clone(key)
+		if len(key) == recordKeyLength {
+			expired.identity = clientstate.Identity(records.GetKeyField(key, 1))
+		}
 		t.expired.addClient(expired)
 	})
 }
 
-// RecordExpiry precedes the ReleaseClient of a client that may return with ownerID.
-func (t *Table) RecordExpiry(client clientstate.Key, ownerID string) {
+// RecordExpiry precedes the ReleaseClient of a client that may return with ownerID and identity.
+func (t *Table) RecordExpiry(client clientstate.Key, ownerID string, identity clientstate.Identity) {
 	index := t.findIndex(client)
 	if index == nil {
 		return
 	}
-	t.addExpiredOpens(client, ownerID, slices.Collect(maps.Keys(index.collectFiles())))
+	files := index.collectFiles()
+	index.mutex.Lock()
+	for _, id := range index.unreclaimedFiles {
+		files[id] = struct{}{}
+	}
+	index.mutex.Unlock()
+	t.addExpiredOpens(client, ownerID, identity, slices.Collect(maps.Keys(files)))
+	for id := range files {
+		t.retainLocks(client, identity, id)
+	}
 }
 
-func (t *Table) addExpiredOpens(client clientstate.Key, ownerID string, files []object.FileID) {
+func (t *Table) addExpiredOpens(client clientstate.Key, ownerID string, identity clientstate.Identity, files []object.FileID) {
 	expired := &expiredClient{
-		recordKey: records.MakeKey(records.PrefixExpiredOpens, uint64(client)),
+		recordKey: records.MakeKey(records.PrefixExpiredOpens, uint64(client), uint64(identity)),
+		identity:  identity,
 		ownerID:   ownerID,
 		files:     files,
 		endTime:   time.Now().Add(expiredOpenLifetime),
@@ -83,6 +100,12 @@ func (e *expiredOpens) addClient(client *expiredClient) {
 		e.countByFile[id]++
 	}
 	e.clients = append(e.clients, client)
+}
+
+func (e *expiredOpens) hasIdentity(identity clientstate.Identity) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.ContainsFunc(e.clients, func(client *expiredClient) bool { return client.identity == identity })
 }
 
 // keepFile reports whether an expired open postpones the deletion of a file.
@@ -133,9 +156,16 @@ func (t *Table) HasKeptFiles() bool {
 	return len(t.expired.keptFiles) > 0
 }
 
-// ReleaseExpiredOpens ends all expired opens.
+// ReleaseExpiredOpens ends the expired opens of all clients without expired locks, and all that postpone a deletion.
 func (t *Table) ReleaseExpiredOpens() error {
-	return t.removeExpiredClients(func(*expiredClient) bool { return true })
+	err := t.removeExpiredClients(func(client *expiredClient) bool { return t.expired.lockedFilesByIdentity[client.identity] == nil })
+	t.expired.mutex.Lock()
+	keptFiles := maps.Clone(t.expired.keptFiles)
+	t.expired.mutex.Unlock()
+	for id := range keptFiles {
+		err = errors.Join(err, t.ReleaseKeptFile(id))
+	}
+	return err
 }
 
 // ReleaseKeptFile ends the expired opens of id, if they postpone its deletion.
@@ -181,10 +211,14 @@ func (t *Table) SweepExpiredOpens(isConnected func(ownerID string) bool, reopenT
 	return t.removeExpiredClients(func(client *expiredClient) bool { return time.Now().After(client.endTime) })
 }
 
+// removeExpiredClients calls isRemoved under expiredOpens.mutex.
 func (t *Table) removeExpiredClients(isRemoved func(*expiredClient) bool) (err error) {
 	removed, released := t.expired.removeClients(isRemoved)
 	for _, client := range removed {
 		records.Delete(t.leader, client.recordKey)
+		if !t.expired.hasIdentity(client.identity) {
+			t.DiscardExpiredLocks(client.identity)
+		}
 	}
 	for _, id := range released {
 		err = errors.Join(err, t.ReleaseUnlinkedFile(id))

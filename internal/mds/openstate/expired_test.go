@@ -14,7 +14,7 @@ func TestExpiredOpenKeepsFileForOneHour(t *testing.T) {
 	table := loadTable(t, metastoretest.NewLeader(t), fakeEnvironment{})
 	_, err := table.Open(OpenRequest{Client: holderKey, File: testFile, Access: ShareBoth})
 	require.NoError(t, err)
-	table.RecordExpiry(holderKey, "holder")
+	table.RecordExpiry(holderKey, "holder", 1)
 	require.NoError(t, table.ReleaseClient(holderKey))
 	keepsFileAfter := func(duration time.Duration) bool {
 		expired := table.expired.clients[0]

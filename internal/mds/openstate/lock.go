@@ -33,6 +33,8 @@ type LockRequest struct {
 	// Owner names the lock-owner if IsNewOwner.
 	Owner     string
 	IsReclaim bool
+	// LateReclaimer is the client's identity in a reclaim outside its grace period, and otherwise zero.
+	LateReclaimer clientstate.Identity
 	// RepeatsDowngrade means that the client reclaims the write lock of an unanswered
 	// downgrade, and then repeats that request, as Linux does.
 	RepeatsDowngrade bool
@@ -66,6 +68,9 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 	if err != nil {
 		return nfs4.StateID{}, err
 	}
+	if request.LateReclaimer != 0 && !isLockCovered(f.expiredLocks[request.LateReclaimer], request.Lock) {
+		return nfs4.StateID{}, nfs4.ErrReclaimConflict
+	}
 	defer t.notifyWaiters(f)
 	granted := rangelock.Set{request.Lock}
 	h.usesLocks = true
@@ -87,6 +92,7 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 		}
 		h.lockOwners = append(h.lockOwners, owner)
 	}
+	t.revokeExpiredLocks(f, request.Lock, request.LateReclaimer)
 	owner.open, owner.locks = parent, locks
 	if !request.IsReclaim {
 		t.recordLockGrant(f, request.Client, request.Lock.IsExclusive)
@@ -167,11 +173,16 @@ func (t *Table) updateLockCount(h *holder) {
 	h.countedLocks = lockCount
 }
 
-// TestLock returns the error that a lock by owner would get now.
+// TestLock returns the error that a lock by owner would get now. The caller may take a success
+// for the death of the previous holder, so it ends the conflicting expired locks as a grant does.
 func (t *Table) TestLock(client clientstate.Key, id object.FileID, owner string, lock rangelock.Lock) error {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
-	return f.checkLock(client, owner, lock)
+	err := f.checkLock(client, owner, lock)
+	if err == nil {
+		t.revokeExpiredLocks(f, lock, 0)
+	}
+	return err
 }
 
 // checkLock returns a *ConflictError if a held or reserved lock conflicts with lock, and

@@ -106,7 +106,8 @@ func (t *Table) saveRecord(f *file, h *holder) {
 func (t *Table) loadRecord(key, value []byte) error {
 	client := clientstate.Key(binary.BigEndian.Uint64(key[1:]))
 	id := object.FileID(binary.BigEndian.Uint64(key[9:]))
-	if client != anyReclaimer && !t.clients.HasClient(client) {
+	isExpired := client != anyReclaimer && !t.clients.HasClient(client)
+	if isExpired && !t.expired.hasIdentity(clientstate.Identity(client)) {
 		// The previous term ended while it was releasing this client.
 		records.Delete(t.leader, key)
 		return nil
@@ -117,6 +118,10 @@ func (t *Table) loadRecord(key, value []byte) error {
 	}
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
+	if isExpired {
+		t.setExpiredLocks(f, clientstate.Identity(client), unreclaimed.locks)
+		return nil
+	}
 	h := f.ensureHolder(client)
 	h.unreclaimed, h.recordsAccess = unreclaimed, unreclaimed.access != 0
 	f.recorded = append(f.recorded, h)

@@ -23,6 +23,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
 // A request that would exceed a limit fails with NFS4ERR_NOSPC.
@@ -102,7 +103,7 @@ type shard struct {
 	fileByID map[object.FileID]*file
 }
 
-// file is the open state of one file. It is in its shard while it has a holder
+// file is the open state of one file. It is in its shard while it has a holder, an expired lock
 // or a reference.
 type file struct {
 	id             object.FileID
@@ -125,6 +126,7 @@ type file struct {
 	writerGeneration uint64
 	reservations     []*lockReservation
 	skippedFlushes   map[clientstate.Key]skippedFlush
+	expiredLocks     map[clientstate.Identity][]rangelock.Lock
 }
 
 // holder is the state of one client in one file.
@@ -165,16 +167,19 @@ func New(leader *metastore.Leader, clients Clients, inodes Inodes, observer Obse
 		inodes:       inodes,
 		observer:     observer,
 		firstNewFile: object.FileID(leader.AllocateID()),
-		expired:      expiredOpens{countByFile: map[object.FileID]int{}, keptFiles: map[object.FileID]struct{}{}},
+		expired: expiredOpens{
+			countByFile: map[object.FileID]int{}, keptFiles: map[object.FileID]struct{}{},
+			lockedFilesByIdentity: map[clientstate.Identity]map[object.FileID]struct{}{},
+		},
 	}
 	for index := range table.shards {
 		table.shards[index].fileByID = make(map[object.FileID]*file)
 	}
-	if err := records.Scan(leader, recordPrefix, recordKeyLength, table.loadRecord); err != nil {
-		return nil, fmt.Errorf("load locks and share denials: %w", err)
-	}
 	if err := table.loadExpiredOpens(); err != nil {
 		return nil, fmt.Errorf("load expired opens: %w", err)
+	}
+	if err := records.Scan(leader, recordPrefix, recordKeyLength, table.loadRecord); err != nil {
+		return nil, fmt.Errorf("load locks and share denials: %w", err)
 	}
 	return table, nil
 }
@@ -199,7 +204,7 @@ func (t *Table) unlockFile(f *file) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	f.referenceCount--
-	if f.referenceCount == 0 && len(f.holderByClient) == 0 {
+	if f.referenceCount == 0 && len(f.holderByClient) == 0 && len(f.expiredLocks) == 0 {
 		delete(shard.fileByID, f.id)
 	}
 }

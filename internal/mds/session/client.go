@@ -149,6 +149,9 @@ func (m *Manager) findClientToUpdate(presented identity) (*client, error) {
 // findOrAddClient implements cases 1 to 5. A client that restarted (case 5)
 // keeps its old state until CREATE_SESSION confirms the new client ID.
 func (m *Manager) findOrAddClient(presented identity, host netip.Addr) (*client, error) {
+	if _, isExpiring := m.expiringByOwner.Load(presented.owner); isExpiring {
+		return nil, nfs4.ErrDelay
+	}
 	switch c := m.confirmedByOwner[presented.owner]; {
 	case c == nil:
 	case c.principal != presented.principal:

@@ -71,7 +71,7 @@ func (m *Manager) Tick(now time.Time) {
 		// A client may be unable to reclaim until it has the reply to a request of its lost session.
 		if now.Sub(m.GetReplyDelayTime(key)) > m.leasePeriod {
 			m.keeper.RecordMissedGrace(key, m.findClient(key).owner)
-			m.revokeClient(m.findClient(key), "grace period expired")
+			m.expireClient(m.findClient(key), "grace period expired")
 		}
 	}
 	m.saveAbsentTimes(m.toServiceTime(now))
@@ -90,8 +90,16 @@ func (m *Manager) Tick(now time.Time) {
 		case c.key == 0:
 			m.removeUnconfirmedClient(c)
 		default:
-			m.afterUnlock = append(m.afterUnlock, func() { m.keeper.RecordExpiry(c.key, c.owner) })
-			m.revokeClient(c, "lease expired")
+			m.expireClient(c, "lease expired")
 		}
 	}
+}
+
+// expireClient revokes a client that may return. It cannot do so before its
+// state is released, because its reclaims would conflict with its own old locks.
+func (m *Manager) expireClient(c *client, reason string) {
+	m.expiringByOwner.Store(c.owner, c)
+	m.afterUnlock = append(m.afterUnlock, func() { m.keeper.RecordExpiry(c.key, c.owner, c.computeHash()) })
+	m.revokeClient(c, reason)
+	m.afterUnlock = append(m.afterUnlock, func() { m.expiringByOwner.Delete(c.owner) })
 }

@@ -69,8 +69,8 @@ type Config struct {
 type StateKeeper interface {
 	// HasState reports whether client holds state. It must not call the Manager.
 	HasState(client clientstate.Key) bool
-	// RecordExpiry precedes the ReleaseClient of a client whose lease has expired. It may return with ownerID.
-	RecordExpiry(client clientstate.Key, ownerID string)
+	// RecordExpiry precedes the ReleaseClient of a client whose lease or grace period has expired. It may return with ownerID and identity.
+	RecordExpiry(client clientstate.Key, ownerID string, identity clientstate.Identity)
 	// RecordMissedGrace precedes the end of the grace period of a client that has not reclaimed. It must not block.
 	RecordMissedGrace(client clientstate.Key, ownerID string)
 	// ReleaseClient discards the state of client. It is called once, without a
@@ -94,11 +94,12 @@ type Manager struct {
 	measureStalls      func() time.Duration
 
 	// These fields are read without the mutex.
-	sessionByID   sync.Map // nfs4.SessionID to *session
-	clientByKey   sync.Map // clientstate.Key to each *client of confirmedByOwner
-	isGraceActive atomic.Bool
-	graceEnded    chan struct{}
-	lastTick      atomic.Pointer[tick]
+	sessionByID     sync.Map // nfs4.SessionID to *session
+	clientByKey     sync.Map // clientstate.Key to each *client of confirmedByOwner
+	expiringByOwner sync.Map // Owner ID to the *client, during expireClient
+	isGraceActive   atomic.Bool
+	graceEnded      chan struct{}
+	lastTick        atomic.Pointer[tick]
 
 	mutex sync.Mutex
 	// confirmedByOwner holds the confirmed clients, and the recorded ones that

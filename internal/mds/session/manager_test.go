@@ -77,7 +77,7 @@ func loadFixture(t testing.TB, leader *metastore.Leader, config Config) *fixture
 
 func (f *fixture) HasState(clientstate.Key) bool { return f.hasState }
 
-func (*fixture) RecordExpiry(clientstate.Key, string) {}
+func (*fixture) RecordExpiry(clientstate.Key, string, clientstate.Identity) {}
 
 func (*fixture) RecordMissedGrace(clientstate.Key, string) {}
 

@@ -195,9 +195,10 @@ func (r *Request) IsExpired(tag string) bool {
 func (r *Request) GetClient() clientstate.Key { return r.session.client.key }
 
 // ComputeIdentityHash identifies the client until it restarts. Unlike its key, the hash outlasts a revocation.
-func (r *Request) ComputeIdentityHash() uint64 {
-	c := r.session.client
-	return xxh3.HashStringSeed(c.owner, xxh3.HashSeed(c.verifier[:], uint64(c.principal)))
+func (r *Request) ComputeIdentityHash() uint64 { return uint64(r.session.client.computeHash()) }
+
+func (i identity) computeHash() clientstate.Identity {
+	return clientstate.Identity(xxh3.HashStringSeed(i.owner, xxh3.HashSeed(i.verifier[:], uint64(i.principal))))
 }
 
 // HasCompletedReclaim reports whether the client has sent RECLAIM_COMPLETE in this term.
