@@ -5,16 +5,16 @@ a bug from a limit, and fixes that avoided format changes had become chains of s
 
 Row 54 is partly open. Independent checks of the fixes found regressions, some of which are [open](../docs/known-issues.md#open-issues) too:
 see the checks of [the Linux modes](linux-modes-check.md), [the mounts](mount-check.md) and [the servers](fault-check-of-witnesses-and-undo.md).
-Most of the repeated runs below precede the fixes of those regressions.
+Most of the repeated runs below precede the fixes of those regressions. The relayed runs of rows 52 to 54 and 79 follow them: all 84 passed at 081a30b4.
 
 | Line | Case | Outcome | Mechanism or reason | Evidence | Entry |
 |---|---|---|---|---|---|
 | 50 | FUSE: a direct read into a mapping is lost | Fixed; remainder is a limit | O_RDWR is cached, and an unlock drops nothing. Untraced O_DIRECT or O_RDWR+O_APPEND reads into a mapping can still be lost. | read-with-reused-ring-entry-is-lost 3/3, push-loses-direct-read 3/3; invalidate_inode_pages2_range ignores pins (untraced-direct-read-is-lost) | [cached-read-write-opens](cached-read-write-opens.md) |
 | 51 | Unlocked Linux appends, and untraced `RWF_APPEND`, overwrite | Limit (Linux) | Linux part: the offset comes from the cached size, and WRITE has no append flag | `linux/unlocked-append-overwrites-other-host` fails alike on knfsd, in every CI run | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 51 | Unlocked Linux appends, and untraced `RWF_APPEND`, overwrite | Fixed (FUSE); remainder is a limit | Push, and EINTR for an ambiguous write, also after O_TRUNC. Limit: races with a truncate or zeros. | untraced-append-overwrites, racing-appends-overwrite, untraced-append-after-truncating-open-overwrites; fuse_write_flags | [cache-guard](cache-guard.md) |
-| 52 | Linux: a locked append beside the close of a replaced link | Fixed | Size refresh before the lock; one more reopen if a temporary link can exist | linux/local-close-lets-locked-append-overwrite: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed at least 1 of 1 on each | [linux-size-refresh](linux-size-refresh.md) |
-| 53 | Linux: a header write after a lock | Fixed | The lock is reserved while the host reopens the file and gets its size | Its 7 scripts: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed at least 1 of 1 on each | [linux-size-refresh](linux-size-refresh.md) |
-| 54 | Linux: an old size beside a rename, unlink or xattr change | Partly open | Two reopens beside a rename, unlink or xattr change. Under another file's lock the attribute barrier stays, as in ca1c134a | Its 6 scripts: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed at least 1 of 1 on each. linux/lock-file-lets-append-overwrite 9 of 9; with CALL=setxattr it loses 1-9 of 200 (ca1c134a 2-4; knfsd was run only with a rename, and lost 99) | [linux-size-refresh](linux-size-refresh.md) |
+| 52 | Linux: a locked append beside the close of a replaced link | Fixed | Size refresh before the lock; one more reopen if a temporary link can exist | linux/local-close-lets-locked-append-overwrite: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed 3 of 3 on each | [linux-size-refresh](linux-size-refresh.md) |
+| 53 | Linux: a header write after a lock | Fixed | The lock is reserved while the host reopens the file and gets its size | Its 7 scripts: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed 3 of 3 on each, except the one that needs layouts | [linux-size-refresh](linux-size-refresh.md) |
+| 54 | Linux: an old size beside a rename, unlink or xattr change | Fixed; limit for an open file under another file's lock | Two reopens beside a rename, unlink or xattr change. A lock of another file refreshes no size, as in row 51 | Its 6 scripts: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed 3 of 3 on each. `linux/append-under-lock-file-overwrites-other-host` loses 4 of 10 records, and 5 on knfsd | [linux-size-refresh](linux-size-refresh.md), [lock-file-appends](lock-file-appends.md) |
 | 55 | Linux: an open of a former name | Limit | Linux resolves the former name in its cache | `linux/concurrent-opens-let-former-name-write` fails alike on knfsd | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 56 | Linux: a killed rename | Limit | Linux replaces an open target with two RENAMEs, and a signal ends the call between them | `linux/killed-linux-rename-deletes-target`: 5 of 30 on knfsd, 3 direct, 4 relayed | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 57 | Linux 6.12: a mapped store undoes a nearby write | Limit | Linux 6.12 writes back the whole folio | `linux/mapped-store-undoes-locked-write`: 7 of 7 on knfsd too | [relayed-linux-hosts](relayed-linux-hosts.md) |
@@ -34,7 +34,7 @@ Most of the repeated runs below precede the fixes of those regressions.
 | 76 | FUSE: zeros after a truncate | Fixed; remainder is a limit | Push; the end page is dropped before the size falls; a truncate waits until each mount holds its writes back. Limit: a preempted reader (filemap_read). | truncate-zeroes-spliced-page, sendfile-beside-read-writer-gives-zeros, read-beside-cached-write-gives-zeros, truncate-overtakes-cached-write | [cache-guard](cache-guard.md) |
 | 77 | Linux: a quota is exceeded | Fixed | With linux-sync, only the one flush that a fault has interrupted is exempt. A host that has lost linux-sync and has not mounted again keeps the exemption | Its 4 scripts, direct: 3 of 3 on each of 6.1 and 6.12 | [linux-sync-hosts](linux-sync-hosts.md) |
 | 78 | Linux: an exit during a reclaim | Fixed | A relayed flush needs no layout, so an exiting process waits for it | `linux/exit-during-reclaim-skips-flush`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
-| 79 | Linux: `ftruncate` to the cached size | Fixed under a lock; limit without one | Size refresh. Without a lock, nfs_setattr sends no size | linux/locked-truncate-does-nothing: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed at least 1 of 1 on each | [linux-size-refresh](linux-size-refresh.md) |
+| 79 | Linux: `ftruncate` to the cached size | Fixed under a lock; limit without one | Size refresh. Without a lock, nfs_setattr sends no size | linux/locked-truncate-does-nothing: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed 3 of 3 on each | [linux-size-refresh](linux-size-refresh.md) |
 | 80 | Linux: an open beside a writer | Limit | Linux defers the invalidation while it has the file open for writing | `linux/open-beside-writer-shows-old-pages` fails alike on knfsd | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 81 | FUSE: a transfer misses an append | Fixed; remainder is a limit | Push; a guard revokes a silent mount; fsync waits for a pending push. Limits: a silent host that has the file open for writing; a host that stores to a mapping; a direct Linux write before its fsync or close. | transfer-misses-new-append, transfer-on-paused-mount-ends-early, silent-mount-keeps-old-pages, transfer-beside-local-writer-misses-change, linux/fuse-transfer-misses-linux-append | [cache-guard](cache-guard.md) |
 | 82 | Linux: a restart during a rename | Limit | The name is absent between Linux's two RENAMEs | `linux/restart-in-linux-rename-hides-target`: 4 `ENOENT` on knfsd, 2 direct, 5 relayed | [relayed-linux-hosts](relayed-linux-hosts.md) |
