@@ -220,6 +220,7 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 - [Relayed Linux hosts](relayed-linux-hosts.md)
 - [What the declaration `linux-sync` lets the MDS assume](linux-sync-hosts.md)
 - [Linux refreshes its size before a lock](linux-size-refresh.md)
+- [Appends under a separate lock file](lock-file-appends.md)
 - [The write-back of a killed Linux write](killed-linux-writes.md)
 - [Client profiles](client-profiles.md)
 - [Making the stock Linux client work](linux-client.md)

@@ -3,7 +3,7 @@
 The README of ca1c134a listed 20 rows of lost data and 16 of wrong answers. Without a [fault model](../docs/guarantees.md#fault-model) it could not tell
 a bug from a limit, and fixes that avoided format changes had become chains of special cases. This table gives each row's outcome, by its line in that README.
 
-Row 54 is partly open. Independent checks of the fixes found regressions, some of which are [open](../docs/known-issues.md#open-issues) too:
+Each row is fixed or is a limit. Independent checks of the fixes found regressions, some of which are [open](../docs/known-issues.md#open-issues) too:
 see the checks of [the Linux modes](linux-modes-check.md), [the mounts](mount-check.md) and [the servers](fault-check-of-witnesses-and-undo.md).
 Most of the repeated runs below precede the fixes of those regressions. The relayed runs of rows 52 to 54 and 79 follow them: all 84 passed at 081a30b4.
 
