@@ -119,6 +119,14 @@ func (f *File) Allocate(ctx context.Context, offset, length int64) error {
 	return f.core().Allocate(ctx, offset, length)
 }
 
+// CloneFrom gives the empty file the whole content of source, and returns its size. The files share their blocks until
+// one is changed, and the content is saved when the call returns. EXDEV means that the file is unchanged, and the caller
+// must copy the bytes: it is not empty, source belongs to another Client, or source lacks two identical, reachable mirrors.
+func (f *File) CloneFrom(ctx context.Context, source *File) (int64, error) {
+	attributes, err := f.core().CloneFrom(ctx, source.core(), 0)
+	return int64(attributes.Size), err
+}
+
 // FindData returns the first offset from offset on that is not in a hole, or ENXIO. Like
 // FindHole, it does not move the cursor, and may report a hole as data, but never data as a hole.
 func (f *File) FindData(ctx context.Context, offset int64) (int64, error) {

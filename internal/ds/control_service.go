@@ -68,7 +68,7 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 		fences[index] = objectstore.Fence{
 			Object: fence.Object, Epoch: fence.Epoch, TruncateLength: fence.TruncateLength, IsDelete: fence.Purpose == object.FenceToDelete,
 			IsComplete: fence.IsComplete,
-			Undo:       fence.Undo,
+			Undo:       fence.Undo, CloneSource: fence.CloneSource,
 		}
 	}
 	infos, err := s.store.Fence(fences)
@@ -78,7 +78,7 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 	reply := control.FenceReply{Sequence: s.store.GetSequence(), Statuses: make([]object.Status, len(infos)), Histories: make([]control.ObjectHistory, len(infos))}
 	for index, info := range infos {
 		reply.Statuses[index] = info.Status
-		reply.Histories[index] = control.ObjectHistory{Prefix: info.Prefix, TruncateEpoch: info.TruncateEpoch}
+		reply.Histories[index] = control.ObjectHistory{Prefix: info.Prefix, TruncateEpoch: info.TruncateEpoch, Origin: info.Origin}
 	}
 	s.events.recordFences(request.Fences, infos)
 	return reply, nil

@@ -143,7 +143,10 @@ func (c *copier) writeTarget(ctx context.Context, input io.Reader, source, targe
 		return 0, err
 	}
 	defer output.removeUnpublished(ctx)
-	byteCount, err := c.copyChunks(ctx, input, output.file, output.mode)
+	byteCount, err := c.cloneContent(ctx, input, output.file, source.info.Size())
+	if errors.Is(err, syscall.EXDEV) {
+		byteCount, err = c.copyChunks(ctx, input, output.file, output.mode)
+	}
 	needsAttributes := output.mode != writeStream && source.info.Mode().IsRegular()
 	var attributeErr error
 	// The attributes of an open file share the request that commits its data. Only a temporary
@@ -182,6 +185,20 @@ func (c *copier) lockTarget(target entry) (unlock func()) {
 		}
 		<-holderDone.(chan struct{})
 	}
+}
+
+// cloneContent returns EXDEV unless output can share the blocks of input. A file of one chunk is copied, which takes fewer commits.
+func (c *copier) cloneContent(ctx context.Context, input io.Reader, output File, expectedSize int64) (int64, error) {
+	source, isSourceRemote := input.(remoteFile)
+	target, isTargetRemote := output.(remoteFile)
+	if !isSourceRemote || !isTargetRemote || expectedSize <= chunkSize {
+		return 0, syscall.EXDEV
+	}
+	size, err := target.CloneFrom(ctx, source.File)
+	if err == nil && c.options.ReportProgress != nil {
+		c.options.ReportProgress(int(size))
+	}
+	return size, err
 }
 
 func (c *copier) copyChunks(ctx context.Context, input io.Reader, output File, mode writeMode) (size int64, err error) {

@@ -18,20 +18,25 @@ func (f *File) Allocate(ctx context.Context, offset, length int64) error {
 }
 
 func (f *File) allocateRange(ctx context.Context, offset, length uint64) error {
+	_, err := f.changeSize(ctx, func(compound *nfs4client.Compound) {
+		compound.Add(&f.state.putFH, nil)
+		compound.Add(&nfs4.AllocateArgs{StateID: f.getStateID(), Offset: offset, Length: length}, nil)
+	})
+	return err
+}
+
+// changeSize saves the file's writes, and then sends the operations that build adds.
+func (f *File) changeSize(ctx context.Context, build func(*nfs4client.Compound)) (Attributes, error) {
 	if err := f.lockAndCheckAccess(nfs4.ShareAccessWrite); err != nil {
-		return err
+		return Attributes{}, err
 	}
 	// An extension discards unsaved writes as a truncate does, so none may begin meanwhile.
 	f.state.adjustAttributeChangeCount(1)
 	defer f.state.adjustAttributeChangeCount(-1)
 	if err := f.sync(ctx); err != nil {
-		return err
+		return Attributes{}, err
 	}
-	_, err := f.state.client.callForAttributes(ctx, func(compound *nfs4client.Compound) {
-		compound.Add(&f.state.putFH, nil)
-		compound.Add(&nfs4.AllocateArgs{StateID: f.getStateID(), Offset: offset, Length: length}, nil)
-	})
-	return err
+	return f.state.client.callForAttributes(ctx, build)
 }
 
 // FindData returns the first offset from offset on that is not in a hole, or ENXIO. Like

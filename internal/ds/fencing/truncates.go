@@ -32,7 +32,7 @@ func (t TruncateTable) getSlot(id object.ID) *truncateSlot {
 
 // RecordFence must be called before fence is applied.
 func (t TruncateTable) RecordFence(fence object.Fence) {
-	if fence.TruncateLength == object.NoTruncate {
+	if fence.TruncateLength == object.NoTruncate || fence.CloneSource != (object.ID{}) {
 		return
 	}
 	slot := t.getSlot(fence.Object)

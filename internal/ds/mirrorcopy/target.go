@@ -123,6 +123,9 @@ func (t *transfer) transferData(ctx context.Context) (isFinished bool, err error
 	if err := t.setPrefix(t.request.Prefix); err != nil {
 		return false, err
 	}
+	if err := t.store.JoinFamily(t.request.Target, t.request.Epoch, t.request.Origin); err != nil {
+		return false, err
+	}
 	if isFinished, err := t.scrubTarget(ctx); !isFinished {
 		return false, err
 	}

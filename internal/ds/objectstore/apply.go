@@ -42,6 +42,9 @@ func (s *Store) applyRecord(previous objectEntry, r *record, dataStart location)
 		s.serviceState.Store(&state)
 		return previous, nil
 	}
+	if r.link.kind == linkMovedBlocks {
+		return previous, s.applyBlockChanges(r, dataStart, nil)
+	}
 	if err := s.updateUndoLog(previous.header, r, dataStart); err != nil {
 		return previous, err
 	}
@@ -83,13 +86,22 @@ func (s *Store) replaceEntry(id object.ID, previous, entry objectEntry) {
 }
 
 func (s *Store) applyBlockChanges(r *record, dataStart location, total *summary) error {
+	switch {
+	case r.skipsBlocks:
+		return nil
+	case r.link.kind == linkPages:
+		return s.applyPageLinks(r, total)
+	case r.link.kind == linkBlocks:
+		return s.applyBlockLinks(r, total)
+	case r.link.kind == linkMovedBlocks:
+		return s.applySharedMove(r, dataStart)
+	}
 	clearedPages, err := s.listPages(r.object, r.clearedBlocks, math.MaxInt)
 	if err != nil {
 		return err
 	}
 	for _, number := range clearedPages {
-		blocks := r.clearedBlocks.intersect(getPageSpan(number))
-		if err := s.setPointers(r.object, blocks, total, func(uint64) blockPointer { return blockPointer{} }); err != nil {
+		if err := s.clearPageBlocks(r, number, total); err != nil {
 			return err
 		}
 	}
@@ -97,15 +109,46 @@ func (s *Store) applyBlockChanges(r *record, dataStart location, total *summary)
 		return err
 	}
 	s.space.addLiveBlocks(dataStart.getSegment(), len(r.checksums))
-	return s.setPointers(r.object, span{r.firstBlock, r.firstBlock + uint64(len(r.checksums))}, total, func(block uint64) blockPointer {
+	return s.remapBlocks(r, span{r.firstBlock, r.firstBlock + uint64(len(r.checksums))}, total, func(block uint64) blockPointer {
 		return blockPointer{location: dataStart + location(block-r.firstBlock), checksum: r.checksums[block-r.firstBlock]}
 	})
+}
+
+// clearPageBlocks applies r.clearedBlocks to one page.
+func (s *Store) clearPageBlocks(r *record, number uint64, total *summary) error {
+	blocks := r.clearedBlocks.intersect(getPageSpan(number))
+	if !r.header.hasFamily() || blocks != getPageSpan(number) {
+		return s.remapBlocks(r, blocks, total, func(uint64) blockPointer { return blockPointer{} })
+	}
+	group, err := s.loadPageGroup(pageReference{r.header.family, number})
+	if err != nil {
+		return err
+	}
+	return group.replaceMemberPage(r.object, pageEntry{}, total)
+}
+
+// remapBlocks is setPointers for the object of r, which may have a family.
+func (s *Store) remapBlocks(r *record, blocks span, total *summary, getPointer func(block uint64) blockPointer) error {
+	if !r.header.hasFamily() {
+		return s.setPointers(r.object, blocks, total, getPointer)
+	}
+	for !blocks.isEmpty() {
+		group, err := s.loadPageGroup(pageReference{r.header.family, blocks.start / pageBlocks})
+		if err == nil {
+			err = group.setMemberPointers(r.object, blocks.intersect(getPageSpan(group.page)), total, getPointer)
+		}
+		if err != nil {
+			return err
+		}
+		blocks.start = getPageSpan(group.page).end
+	}
+	return nil
 }
 
 func (s *Store) applyDamage(r *record, total *summary) error {
 	marked := blockPointer{location: damagedLocation}
 	if r.isUnreadable {
-		current, err := s.getPage(r.object, r.damagedBlocks.start/pageBlocks)
+		current, err := s.getObjectPage(r.object, r.header, r.damagedBlocks.start/pageBlocks)
 		if err != nil {
 			return err
 		}
@@ -113,10 +156,10 @@ func (s *Store) applyDamage(r *record, total *summary) error {
 			marked = blockPointer{location: pointer.location | unreadableFlag, checksum: pointer.checksum}
 		}
 	}
-	return s.setPointers(r.object, r.damagedBlocks, total, func(uint64) blockPointer { return marked })
+	return s.remapBlocks(r, r.damagedBlocks, total, func(uint64) blockPointer { return marked })
 }
 
-// setPointers remaps blocks, releases their old locations, and updates the object's total.
+// setPointers remaps blocks of an object without a family, releases their old locations, and updates the object's total.
 func (s *Store) setPointers(id object.ID, blocks span, total *summary, getPointer func(block uint64) blockPointer) error {
 	for block := blocks.start; block < blocks.end; {
 		number := block / pageBlocks
@@ -172,7 +215,7 @@ func (s *Store) setPointers(id object.ID, blocks span, total *summary, getPointe
 		if !isMutable {
 			s.index.setValue(pageKey, current)
 		}
-		s.index.setValue(summaryKey, current.summary)
+		s.index.setValue(summaryKey, pageEntry{isMapped: true, summary: current.summary})
 		s.index.changedBytes.Add(int64(cap(current.pointers)-accountedCount) * blockPointerBytes)
 	}
 	return nil
@@ -180,9 +223,9 @@ func (s *Store) setPointers(id object.ID, blocks span, total *summary, getPointe
 
 func (p *page) clone() *page { return &page{summary: p.summary, pointers: slices.Clone(p.pointers)} }
 
+// getPage returns a page of an object without a family.
 func (s *Store) getPage(id object.ID, number uint64) (*page, error) {
-	found, _, err := getValue(s.index, makeKey(pageTable, id, number), decodePage)
-	return found, err
+	return s.getPageVersion(pageReference{id, number}, rootVersion)
 }
 
 // scanSummaries visits the existing pages that blocks touches.
@@ -190,9 +233,12 @@ func (s *Store) scanSummaries(id object.ID, blocks span, visit func(number uint6
 	if blocks.isEmpty() {
 		return nil
 	}
-	pages := blocks.scaleDown(pageBlocks)
-	return scanValues(s.index, makeKey(summaryTable, id, pages.start), makeKey(summaryTable, id, pages.end), decodeSummary,
-		func(key indexKey, pageSummary summary) bool { return visit(key.getPosition(), pageSummary) })
+	return s.scanPageEntries(id, blocks.scaleDown(pageBlocks), func(number uint64, entry pageEntry) bool { return visit(number, entry.summary) })
+}
+
+func (s *Store) scanPageEntries(id object.ID, pages span, visit func(number uint64, entry pageEntry) bool) error {
+	return scanValues(s.index, makeKey(summaryTable, id, pages.start), makeKey(summaryTable, id, pages.end), decodePageEntry,
+		func(key indexKey, entry pageEntry) bool { return visit(key.getPosition(), entry) })
 }
 
 // listPages returns up to limit numbers of the pages that may map part of blocks.

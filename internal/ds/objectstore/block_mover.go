@@ -86,20 +86,34 @@ func (s *Store) listStoredBlocks(reference pageReference, isSelected func(locati
 	return s.listBlocks(reference, func(pointer blockPointer) bool { return pointer.isStored() && isSelected(pointer.location) })
 }
 
+// listBlocks lists a block once, however many versions of a page group point to it.
 func (s *Store) listBlocks(reference pageReference, isSelected func(blockPointer) bool) (blocks []blockMove, err error) {
-	lock := s.getObjectLock(reference.object)
-	lock.RLock()
-	defer lock.RUnlock()
-	current, err := s.getPage(reference.object, reference.page)
-	if current == nil {
+	o, err := s.lockRoot(reference.object, lockShared)
+	if err != nil {
 		return nil, err
 	}
-	for slot, pointer := range current.pointers {
-		if isSelected(pointer) {
-			blocks = append(blocks, blockMove{block: reference.page*pageBlocks + uint64(slot), pointer: pointer})
+	defer o.unlock()
+	group, err := s.loadPageGroup(reference)
+	if err != nil {
+		return nil, err
+	}
+	for _, version := range group.listVersions() {
+		current, err := s.getPageVersion(reference, version)
+		if err != nil {
+			return nil, err
+		}
+		for slot := 0; current != nil && slot < len(current.pointers); slot++ {
+			if pointer := current.pointers[slot]; isSelected(pointer) {
+				blocks = append(blocks, blockMove{block: reference.page*pageBlocks + uint64(slot), pointer: pointer})
+			}
 		}
 	}
-	return blocks, err
+	slices.SortFunc(blocks, compareBlockMoves)
+	return slices.CompactFunc(blocks, func(a, b blockMove) bool { return compareBlockMoves(a, b) == 0 }), nil
+}
+
+func compareBlockMoves(a, b blockMove) int {
+	return cmp.Or(cmp.Compare(a.block, b.block), cmp.Compare(a.pointer.location, b.pointer.location))
 }
 
 // readBatch sets the content of each block.
@@ -182,26 +196,50 @@ func (m *blockMover) writeBatch(ctx context.Context, batch []pageMove) error {
 
 // commitMove rewrites those blocks of move whose pointers are unchanged.
 func (s *Store) commitMove(move pageMove) error {
-	o, err := s.lockObject(move.object, lockExclusive)
+	o, err := s.lockRoot(move.object, lockExclusive)
 	if err != nil {
 		return err
 	}
-	defer o.unlock()
-	current, err := o.getPage(move.page)
-	if err != nil {
-		return err
+	group, err := s.loadPageGroup(move.pageReference)
+	hasSharedFailure := false
+	for versions := group.listVersions(); len(versions) > 0 && err == nil; versions = versions[1:] {
+		template := record{header: o.entry.header}
+		_, isListed := group.findVersion(versions[0])
+		if isListed {
+			template = record{link: link{kind: linkMovedBlocks, version: versions[0]}}
+		}
+		var failures []blockFailure
+		if failures, err = o.moveVersion(move, template); isListed {
+			hasSharedFailure = hasSharedFailure || len(failures) > 0
+		} else if err == nil {
+			_, err = o.markDamaged(failures)
+		}
+	}
+	o.unlock()
+	if err == nil && hasSharedFailure {
+		return s.scrubPageGroup(move.pageReference)
+	}
+	return err
+}
+
+// moveVersion rewrites the blocks of move to which the version template.link.version points, with copies of template.
+func (o *lockedObject) moveVersion(move pageMove, template record) (failures []blockFailure, _ error) {
+	current, err := o.store.getPageVersion(move.pageReference, template.link.version)
+	if current == nil {
+		return nil, err
 	}
 	// A damaged block must not move: recovery would take its frame for a torn write.
 	var live []blockMove
-	var failures []blockFailure
-	for _, candidate := range move.blocks {
-		if current.getPointer(candidate.block) != candidate.pointer {
+	for slot, pointer := range current.pointers {
+		index, isFound := slices.BinarySearchFunc(move.blocks, blockMove{block: move.page*pageBlocks + uint64(slot), pointer: pointer}, compareBlockMoves)
+		if !isFound {
 			continue
 		}
+		candidate := move.blocks[index]
 		var failure *blockFailure
-		if computeChecksum(candidate.content) != candidate.pointer.checksum {
-			if failure, err = s.rereadBlock(candidate.block, candidate.pointer, candidate.content); err != nil {
-				return err
+		if computeChecksum(candidate.content) != pointer.checksum {
+			if failure, err = o.store.rereadBlock(candidate.block, pointer, candidate.content); err != nil {
+				return nil, err
 			}
 		}
 		if failure == nil {
@@ -211,7 +249,8 @@ func (s *Store) commitMove(move pageMove) error {
 		}
 	}
 	for len(live) > 0 {
-		r := record{header: o.entry.header, firstBlock: live[0].block}
+		r := template
+		r.firstBlock = live[0].block
 		var parts [][]byte
 		for ; len(live) > 0 && live[0].block == r.firstBlock+uint64(len(parts)); live = live[1:] {
 			r.checksums = append(r.checksums, live[0].pointer.checksum)
@@ -219,9 +258,8 @@ func (s *Store) commitMove(move pageMove) error {
 		}
 		o.store.log.awaitQueueSpace()
 		if _, err := o.commitRecord(r, parts...); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	_, err = o.markDamaged(failures)
-	return err
+	return failures, nil
 }

@@ -70,7 +70,7 @@ func (s *Store) GetDigests(id object.ID, epoch object.Epoch, offset, subrangeLen
 // visitPointers visits the part of blocks that lies in pages, until visit returns false.
 func (o *lockedObject) visitPointers(pages []uint64, blocks span, visit func(block uint64, pointer blockPointer) bool) error {
 	for _, number := range pages {
-		current, err := o.store.getPage(o.id, number)
+		current, err := o.getPage(number)
 		if err != nil {
 			return err
 		}
@@ -101,7 +101,7 @@ func (s *Store) PunchHole(id object.ID, epoch object.Epoch, hole object.Range) e
 	defer o.unlock()
 	blocks := bytes.scaleDown(blockSize).intersect(span{0, countBlocks(o.entry.header.Length)})
 	for !blocks.isEmpty() {
-		step, err := o.limitToClearedPages(blocks)
+		step, err := o.limitPageCount(blocks, maxClearedPages)
 		if err != nil {
 			return err
 		}
@@ -113,11 +113,11 @@ func (s *Store) PunchHole(id object.ID, epoch object.Epoch, hole object.Range) e
 	return nil
 }
 
-// limitToClearedPages returns the longest prefix of blocks that one record may clear.
-func (o *lockedObject) limitToClearedPages(blocks span) (span, error) {
-	pages, err := o.store.listPages(o.id, blocks, maxClearedPages+1)
-	if len(pages) > maxClearedPages {
-		blocks.end = getPageSpan(pages[maxClearedPages]).start
+// limitPageCount returns the longest prefix of blocks in which the object has at most maxCount pages.
+func (o *lockedObject) limitPageCount(blocks span, maxCount int) (span, error) {
+	pages, err := o.store.listPages(o.id, blocks, maxCount+1)
+	if len(pages) > maxCount {
+		blocks.end = getPageSpan(pages[maxCount]).start
 	}
 	return blocks, err
 }

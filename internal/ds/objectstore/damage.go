@@ -99,7 +99,7 @@ func (o *lockedObject) markDamaged(failures []blockFailure) (isRestored bool, er
 	markedCount, restoredCount, remainingCount := 0, 0, 0
 	startTime := time.Now()
 	for _, failure := range failures {
-		current, err := o.store.getPage(o.id, failure.block/pageBlocks)
+		current, err := o.getPage(failure.block / pageBlocks)
 		if err != nil {
 			return false, err
 		}

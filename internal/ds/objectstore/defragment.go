@@ -14,6 +14,8 @@ const (
 	maxQuietOperationCount = 10
 	// A round examines maxCandidatesPerRound pages, and ends once it has selected maxStepBlocks blocks.
 	maxCandidatesPerRound = 256
+	// A rewrite moves all versions of a page group, so a larger group stays fragmented.
+	maxRewrittenVersionCount = 8
 )
 
 // defragmenter rewrites each fragmented page as one extent. Small appends to many objects are
@@ -68,8 +70,7 @@ func (d *defragmenter) selectPages(now time.Time) (pages pageList, err error) {
 			d.cursor = key
 			break
 		}
-		reference := pageReference{key.getObject(), key.getPosition()}
-		blockCount, err := d.store.countInactiveBlocks(reference, now)
+		reference, blockCount, err := d.store.selectInactivePage(key, now)
 		if err != nil {
 			return nil, err
 		}
@@ -81,20 +82,30 @@ func (d *defragmenter) selectPages(now time.Time) (pages pageList, err error) {
 	return pages, nil
 }
 
-// countInactiveBlocks returns the length of a page, or zero if its object is deleted or was written recently.
-func (s *Store) countInactiveBlocks(reference pageReference, now time.Time) (int, error) {
-	o, err := s.lockObject(reference.object, lockShared)
+// selectInactivePage returns the page with the given marker, and its length. That is zero if its object is deleted or was written recently.
+func (s *Store) selectInactivePage(markerKey indexKey, now time.Time) (_ pageReference, blockCount int, _ error) {
+	o, err := s.lockObject(markerKey.getObject(), lockShared)
 	if err != nil {
-		return 0, err
+		return pageReference{}, 0, err
 	}
 	defer o.unlock()
 	header := o.entry.header
+	reference := pageReference{header.getRoot(o.id), markerKey.getPosition()}
 	if header.Presence != fencing.Present || now.Sub(time.Unix(0, header.writeTime)).Abs() < defragmentationDelay {
-		return 0, nil
+		return reference, 0, nil
+	}
+	if header.hasFamily() {
+		// Only one version of a group can be contiguous, so each marker causes one attempt.
+		s.changeGate.RLock()
+		s.index.setValue(markerKey, nil)
+		s.changeGate.RUnlock()
+		if group, err := s.loadPageGroup(reference); err != nil || len(group.versions) > maxRewrittenVersionCount {
+			return reference, 0, err
+		}
 	}
 	current, err := o.getPage(reference.page)
-	if current == nil {
-		return 0, err
+	if current == nil || header.hasFamily() && !current.isFragmented() {
+		return reference, 0, err
 	}
-	return len(current.pointers), nil
+	return reference, len(current.pointers), nil
 }

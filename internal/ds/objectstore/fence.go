@@ -25,6 +25,8 @@ type Fence struct {
 	IsComplete bool
 	// Undo is that of object.Fence.
 	Undo *object.Undo
+	// CloneSource is that of object.Fence.
+	CloneSource object.ID
 }
 
 // Fence applies the fences in order, makes them and all earlier changes
@@ -32,14 +34,8 @@ type Fence struct {
 func (s *Store) Fence(fences []Fence) ([]Info, error) {
 	infos := make([]Info, len(fences))
 	for i, fence := range fences {
-		o, err := s.lockObject(fence.Object, lockExclusive)
-		if err != nil {
-			return nil, err
-		}
-		err = o.applyFence(fence)
-		infos[i] = o.getInfo()
-		o.unlock()
-		if err != nil {
+		var err error
+		if infos[i], err = s.fenceObject(fence); err != nil {
 			return nil, err
 		}
 	}
@@ -47,6 +43,19 @@ func (s *Store) Fence(fences []Fence) ([]Info, error) {
 		return nil, err
 	}
 	return infos, nil
+}
+
+func (s *Store) fenceObject(fence Fence) (Info, error) {
+	if fence.CloneSource != (object.ID{}) {
+		return s.applyCloneFence(fence)
+	}
+	o, err := s.lockObject(fence.Object, lockExclusive)
+	if err != nil {
+		return Info{}, err
+	}
+	defer o.unlock()
+	err = o.applyFence(fence)
+	return o.getInfo(), err
 }
 
 func (o *lockedObject) applyFence(fence Fence) error {

@@ -130,9 +130,11 @@ func requireConsistentSpaceMap(t testing.TB, store *Store) {
 	store.changeGate.Lock()
 	defer store.changeGate.Unlock()
 	expected, actual := map[segmentID]uint32{}, map[segmentID]uint32{}
+	isCounted := map[location]bool{}
 	require.NoError(t, scanValues(store.index, indexKey{table: pageTable}, getTableEnd(pageTable), decodePage, func(_ indexKey, p *page) bool {
 		for _, pointer := range p.pointers {
-			if pointer.occupiesSpace() {
+			if pointer.occupiesSpace() && !isCounted[pointer.getOccupiedLocation()] {
+				isCounted[pointer.getOccupiedLocation()] = true
 				expected[pointer.getOccupiedLocation().getSegment()]++
 			}
 		}

@@ -34,7 +34,7 @@ func (s *Store) TryWrite(id object.ID, access fencing.Access, offset uint64, dat
 	key := makeKey(objectTable, id, 0)
 	value, _, isFound := s.index.getShard(key).findValue(key)
 	o.entry, _ = value.(objectEntry)
-	if !isFound || o.entry.header.CheckAccess(access, s.getWatermark()) != nil {
+	if !isFound || o.entry.header.hasFamily() || o.entry.header.CheckAccess(access, s.getWatermark()) != nil {
 		return ErrWouldWait
 	}
 	return o.writeRange(access, bytes, data, false)
@@ -72,7 +72,7 @@ func (s *Store) findResidentPage(key indexKey) (current *page, isMutable bool, e
 
 func (o *lockedObject) getPage(number uint64) (*page, error) {
 	if !o.isImmediate {
-		return o.store.getPage(o.id, number)
+		return o.store.getObjectPage(o.id, o.entry.header, number)
 	}
 	current, _, err := o.store.findResidentPage(makeKey(pageTable, o.id, number))
 	return current, err

@@ -21,7 +21,7 @@ func getBackupValue(value indexValue) indexValue {
 	case pageList, undoEntry:
 		return nil
 	}
-	if p, isPage := value.(*page); isPage && !slices.ContainsFunc(p.pointers, func(b blockPointer) bool { return !b.isStored() }) {
+	if p, isPage := value.(*page); isPage && !p.needsBackup && !slices.ContainsFunc(p.pointers, func(b blockPointer) bool { return !b.isStored() }) {
 		return nil
 	}
 	return value
@@ -39,27 +39,34 @@ func (s *Store) openBackup(head location) (err error) {
 }
 
 func (s *Store) copyIndexToBackup(backup *index) error {
-	var incompletePages []indexKey
+	var candidatePages []indexKey
 	err := errors.Join(
 		copyTable(s.index, backup, checkpointTable, decodeCheckpointState),
 		copyTable(s.index, backup, holeTable, decodeHoleCount),
 		copyTable(s.index, backup, objectTable, decodeObjectEntry),
-		copyTable(s.index, backup, summaryTable, decodeSummary),
+		copyTable(s.index, backup, summaryTable, decodePageEntry),
+		copyTable(s.index, backup, versionTable, decodeVersionList),
 		copyTable(s.index, backup, usageTable, decodeSegmentUsage),
 		copyTable(s.index, backup, writtenTable, decodeRangeStart),
 		// The summaries select the pages, so that the large page table is not read.
-		scanTable(s.index, summaryTable, decodeSummary, func(key indexKey, total summary) bool {
-			if total.dataCount-total.damagedCount < pageBlocks {
-				incompletePages = append(incompletePages, indexKey{pageTable, key.fields})
+		scanTable(s.index, summaryTable, decodePageEntry, func(key indexKey, entry pageEntry) bool {
+			if entry.summary.dataCount-entry.summary.damagedCount < pageBlocks {
+				candidatePages = append(candidatePages, indexKey{pageTable, key.fields})
+			}
+			return true
+		}),
+		scanTable(s.index, versionTable, decodeVersionList, func(key indexKey, list versionList) bool {
+			for _, counted := range list.versions {
+				candidatePages = append(candidatePages, makeVersionKey(pageReference{key.getObject(), key.getPosition()}, counted.version))
 			}
 			return true
 		}))
 	if err != nil {
 		return err
 	}
-	for _, key := range incompletePages {
+	for _, key := range candidatePages {
 		found, _, err := getValue(s.index, key, decodePage)
-		if err == nil && getBackupValue(found) != nil {
+		if err == nil && found != nil && getBackupValue(found) != nil {
 			backup.setValue(key, found)
 			err = backup.limitChanges()
 		}

@@ -177,9 +177,15 @@ func (m *modelTest) writeRandom(id object.ID, model modelObject) {
 	}
 	m.putObject(id, model)
 	// A write of several records is atomic only block by block.
-	if blocks := bytes.scaleDown(blockSize); blocks.end-blocks.start > maxRecordBlocks {
+	if blocks := bytes.scaleDown(blockSize); blocks.end-blocks.start > maxRecordBlocks || access.Mode == fencing.Copy && m.hasFamily(id) {
 		m.syncStore()
 	}
+}
+
+func (m *modelTest) hasFamily(id object.ID) bool {
+	info, err := m.store.GetInfo(id)
+	require.NoError(m, err)
+	return info.Origin != 0
 }
 
 func (m *modelTest) fenceRandom(id object.ID, model modelObject) {
@@ -204,6 +210,7 @@ func (m *modelTest) fenceRandom(id object.ID, model modelObject) {
 	} else {
 		model.setState(model.state.ApplyFence(fence.Epoch, fence.TruncateLength))
 	}
+	infos[0].Origin = 0
 	require.Equal(m, []Info{model.getInfo()}, infos)
 	m.putObject(id, model)
 	m.history = m.history[len(m.history)-1:]
@@ -247,7 +254,7 @@ func (m *modelTest) matchesState(state modelState, ids []object.ID) bool {
 		model := state[id]
 		info, err := m.store.GetInfo(id)
 		require.NoError(m, err)
-		if info != model.getInfo() || info.Presence == fencing.Deleted {
+		if info.Origin = 0; info != model.getInfo() || info.Presence == fencing.Deleted {
 			return info != model.getInfo()
 		}
 		ranges, err := m.store.ListWrittenRanges(id, info.MinimumEpoch, 0, 1000)
@@ -289,34 +296,43 @@ func (m *modelTest) restartStore(isCrash bool) {
 	requireConsistentSpaceMap(m, m.store)
 }
 
+func newModelTest(t *testing.T, seed uint64) *modelTest {
+	m := &modelTest{T: t, random: rand.New(rand.NewPCG(seed, 0)), rebuildRandom: rand.New(rand.NewPCG(seed, 1)), fileSystem: vfs.NewCrashableMem(),
+		ids: []object.ID{objectA, objectB, {File: 12, Serial: 1}}, history: []modelState{{}}}
+	m.store = openStore(t, makeConfig(m.fileSystem))
+	return m
+}
+
+func (m *modelTest) runRandomOperation() {
+	id := m.ids[m.random.IntN(len(m.ids))]
+	model := m.getState()[id].clone()
+	switch choice := m.random.IntN(100); {
+	case choice < 62:
+		m.writeRandom(id, model)
+	case choice < 67:
+		m.fenceRandom(id, model)
+	case choice < 71:
+		m.changeAsCopy(id, model)
+	case choice < 86:
+		m.queryRandom(id, model)
+	case choice < 91:
+		m.syncStore()
+	case choice < 93:
+		require.NoError(m, m.store.writeCheckpoint())
+	case choice < 95:
+		reclaimAll(m, m.store)
+	default:
+		m.restartStore(choice > 95)
+	}
+}
+
 func TestStoreMatchesModelAcrossCrashes(t *testing.T) {
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			m := &modelTest{T: t, random: rand.New(rand.NewPCG(seed, 0)), rebuildRandom: rand.New(rand.NewPCG(seed, 1)), fileSystem: vfs.NewCrashableMem(),
-				ids: []object.ID{objectA, objectB, {File: 12, Serial: 1}}, history: []modelState{{}}}
-			m.store = openStore(t, makeConfig(m.fileSystem))
+			m := newModelTest(t, seed)
 			for range 250 {
-				id := m.ids[m.random.IntN(len(m.ids))]
-				model := m.getState()[id].clone()
-				switch choice := m.random.IntN(100); {
-				case choice < 62:
-					m.writeRandom(id, model)
-				case choice < 67:
-					m.fenceRandom(id, model)
-				case choice < 71:
-					m.changeAsCopy(id, model)
-				case choice < 86:
-					m.queryRandom(id, model)
-				case choice < 91:
-					m.syncStore()
-				case choice < 93:
-					require.NoError(t, m.store.writeCheckpoint())
-				case choice < 95:
-					reclaimAll(t, m.store)
-				default:
-					m.restartStore(choice > 95)
-				}
+				m.runRandomOperation()
 			}
 			m.restartStore(false)
 		})

@@ -84,7 +84,12 @@ func (s *Store) scrubSegmentByIndex(ctx context.Context, segment segmentID) erro
 		if cursor, found, err = s.findNextPage(cursor); !found {
 			return err
 		}
-		if _, err := s.scrubPageOfSegment(pageReference{cursor.Object, cursor.Offset / pageBytes}, segment); err != nil {
+		o, err := s.lockEntry(cursor.Object, lockShared)
+		if err != nil {
+			return err
+		}
+		o.unlock()
+		if _, err := s.scrubPageOfSegment(pageReference{o.entry.header.getRoot(o.id), cursor.Offset / pageBytes}, segment); err != nil {
 			return err
 		}
 	}
@@ -97,7 +102,7 @@ func (s *Store) scrubPageOfSegment(reference pageReference, segment segmentID) (
 	if len(blocks) == 0 {
 		return 0, err
 	}
-	if _, err := s.scrubPage(reference.object, reference.page); err != nil {
+	if err := s.scrubPageGroup(reference); err != nil {
 		return 0, err
 	}
 	blocks, err = s.listStoredBlocks(reference, segment.containsBlock)

@@ -31,13 +31,31 @@ const (
 	lockExclusive lockMode = true
 )
 
+func (mode lockMode) acquireLock(lock *sync.RWMutex) {
+	if mode == lockExclusive {
+		lock.Lock()
+	} else {
+		lock.RLock()
+	}
+}
+
+func (mode lockMode) releaseLock(lock *sync.RWMutex) {
+	if mode == lockExclusive {
+		lock.Unlock()
+	} else {
+		lock.RUnlock()
+	}
+}
+
 // lockedObject is an object whose lock is held, with its current entry.
 type lockedObject struct {
 	store *Store
 	id    object.ID
 	lock  *objectLock
 	mode  lockMode
-	entry objectEntry
+	// familyLock is held in the same mode, or is nil.
+	familyLock *sync.RWMutex
+	entry      objectEntry
 	// isImmediate makes operations return ErrWouldWait instead of waiting.
 	isImmediate bool
 }
@@ -52,21 +70,44 @@ func (s *Store) getObjectLock(id object.ID) *objectLock {
 	return &s.objectLocks[hashObject(id)>>(64-objectLockBits)]
 }
 
+// lockObject also locks the object's family.
 func (s *Store) lockObject(id object.ID, mode lockMode) (lockedObject, error) {
-	o := lockedObject{store: s, id: id, lock: s.getObjectLock(id), mode: mode}
-	if mode == lockExclusive {
-		o.lock.Lock()
-	} else {
-		o.lock.RLock()
+	o, err := s.lockEntry(id, mode)
+	if err == nil && o.entry.header.hasFamily() {
+		o.lockFamily(o.entry.header.family)
 	}
-	err := s.Err()
+	return o, err
+}
+
+// lockRoot locks an object and all pages that the index has under its ID, whichever objects refer to them.
+func (s *Store) lockRoot(id object.ID, mode lockMode) (lockedObject, error) {
+	o, err := s.lockEntry(id, mode)
 	if err == nil {
-		o.entry, _, err = getValue(s.index, makeKey(objectTable, id, 0), decodeObjectEntry)
+		o.lockFamily(id)
 	}
+	return o, err
+}
+
+func (s *Store) lockEntry(id object.ID, mode lockMode) (lockedObject, error) {
+	o := lockedObject{store: s, id: id, lock: s.getObjectLock(id), mode: mode}
+	mode.acquireLock(&o.lock.RWMutex)
+	err := o.loadEntry()
 	if err != nil {
 		o.unlock()
 	}
 	return o, err
+}
+
+func (o *lockedObject) loadEntry() (err error) {
+	if err = o.store.Err(); err == nil {
+		o.entry, _, err = getValue(o.store.index, makeKey(objectTable, o.id, 0), decodeObjectEntry)
+	}
+	return err
+}
+
+func (o *lockedObject) lockFamily(root object.ID) {
+	o.familyLock = &o.store.familyLocks[hashObject(root)>>(64-objectLockBits)]
+	o.mode.acquireLock(o.familyLock)
 }
 
 // admitAccess is lockObject for an object that admits access.
@@ -83,11 +124,10 @@ func (s *Store) admitAccess(id object.ID, access fencing.Access, mode lockMode) 
 }
 
 func (o *lockedObject) unlock() {
-	if o.mode == lockExclusive {
-		o.lock.Unlock()
-	} else {
-		o.lock.RUnlock()
+	if o.familyLock != nil {
+		o.mode.releaseLock(o.familyLock)
 	}
+	o.mode.releaseLock(&o.lock.RWMutex)
 }
 
 // commitRecord logs and applies r, and returns the location of its data blocks.
@@ -109,13 +149,15 @@ type Info struct {
 	Prefix       object.CurrentPrefix
 	// TruncateEpoch is that of the latest fence with a truncate, or zero.
 	TruncateEpoch object.Epoch
+	// Origin is the file from which the object's family descends, or zero if it has none.
+	Origin object.FileID
 }
 
 func (o *lockedObject) getInfo() Info {
 	header := o.entry.header
 	info := Info{MinimumEpoch: header.MinimumEpoch, Presence: header.Presence}
 	if header.Presence == fencing.Present {
-		info.Prefix, info.TruncateEpoch = header.prefix, header.truncateEpoch
+		info.Prefix, info.TruncateEpoch, info.Origin = header.prefix, header.truncateEpoch, header.family.File
 		info.Status = object.Status{
 			Length:            header.Length,
 			Digest:            o.entry.summary.digest,

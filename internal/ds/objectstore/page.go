@@ -102,6 +102,8 @@ func decodeSummary(d *decoder) summary {
 type page struct {
 	summary  summary
 	pointers []blockPointer
+	// needsBackup means that a record of a family has changed the page; see rebuild_family.go.
+	needsBackup bool
 }
 
 // getPointer takes a block number of the object. A nil page has only holes.
@@ -166,6 +168,9 @@ func (p *page) appendEncoding(buffer []byte) []byte {
 		}
 		previous = pointer.location
 	}
+	if p.needsBackup {
+		buffer = append(buffer, 1)
+	}
 	return buffer
 }
 
@@ -181,6 +186,7 @@ func decodePage(d *decoder) *page {
 			p.pointers[i].checksum = d.readWord()
 		}
 	}
+	p.needsBackup = len(d.remaining) > 0 && d.readBool()
 	return p
 }
 

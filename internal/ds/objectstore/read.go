@@ -40,7 +40,7 @@ func (o *lockedObject) readBytes(offset uint64, buffer []byte) (failures []block
 	var current *page
 	for isFirst := true; len(buffer) > 0 && len(failures) == 0 && err == nil; isFirst = false {
 		if isFirst || offset%pageBytes == 0 {
-			if current, err = o.store.getPage(o.id, offset/pageBytes); err != nil {
+			if current, err = o.getPage(offset / pageBytes); err != nil {
 				return nil, err
 			}
 		}

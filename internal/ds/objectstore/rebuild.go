@@ -89,9 +89,8 @@ func (r *rebuilder) replaySegments(segments []segmentID, head location) (sequenc
 			}
 			r.hasGap = r.hasGap || header.sequence != sequence+1
 			sequence = header.sequence
-			// The record that discarded an unreadable block may be gone, and no summary reveals that.
 			for index := range header.records {
-				header.records[index].isUnreadable = false
+				header.records[index].reduceForRebuild()
 			}
 			end = header.location + location(header.countBlocks())
 			if err := errors.Join(r.store.replayFrame(header), r.store.index.limitChanges()); err != nil {

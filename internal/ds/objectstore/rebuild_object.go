@@ -24,6 +24,9 @@ func (r *rebuilder) reconcileObjects() error {
 	for _, t := range []table{tombstoneTable, garbageTable} {
 		salvageTable(r.reference, t, decodeMarker, func(key indexKey) { markerByObject[key.getObject()] = key })
 	}
+	if err := r.reconcileFamilies(markerByObject); err != nil {
+		return err
+	}
 	for id, markerKey := range markerByObject {
 		if err := errors.Join(r.reconcileObject(id, markerKey), r.store.index.limitChanges()); err != nil {
 			return err
@@ -99,7 +102,7 @@ func (r *rebuilder) reconcilePages(id object.ID, total *summary) (blockCount uin
 	if !isReadable {
 		return 0, false, nil
 	}
-	err = scanObject(r.store.index, summaryTable, id, decodeSummary, func(number uint64, _ summary) {
+	err = scanObject(r.store.index, summaryTable, id, decodePageEntry, func(number uint64, _ pageEntry) {
 		if _, isFound := summaryByPage[number]; !isFound {
 			summaryByPage[number] = summary{}
 		}
@@ -112,7 +115,7 @@ func (r *rebuilder) reconcilePages(id object.ID, total *summary) (blockCount uin
 		if err != nil {
 			return 0, false, err
 		}
-		restored := r.restorePage(id, number, replayed, expected)
+		restored := r.restorePage(makeKey(pageTable, id, number), replayed, expected)
 		for block := number * pageBlocks; restored != replayed && block < getPageSpan(number).end; block++ {
 			if restored.getPointer(block) == replayed.getPointer(block) {
 				continue
@@ -131,7 +134,7 @@ func (r *rebuilder) reconcilePages(id object.ID, total *summary) (blockCount uin
 // readSummaries returns the reference's summary of each page of an object. Each page repeats its summary.
 func (r *rebuilder) readSummaries(id object.ID) (summaryByPage map[uint64]summary, isReadable bool) {
 	summaryByPage = map[uint64]summary{}
-	if scanObject(r.reference, summaryTable, id, decodeSummary, func(number uint64, found summary) { summaryByPage[number] = found }) == nil {
+	if scanObject(r.reference, summaryTable, id, decodePageEntry, func(number uint64, found pageEntry) { summaryByPage[number] = found.summary }) == nil {
 		return summaryByPage, true
 	}
 	var total summary
@@ -147,12 +150,13 @@ func (r *rebuilder) readSummaries(id object.ID) (summaryByPage map[uint64]summar
 // restorePage returns the page that has the expected summary, or one of damaged blocks.
 // The last record of a stored block is its live one, so replayed can be wrong only
 // where the page has a hole or damage, or where a frame header is damaged.
-func (r *rebuilder) restorePage(id object.ID, number uint64, replayed *page, expected summary) *page {
+func (r *rebuilder) restorePage(key indexKey, replayed *page, expected summary) *page {
 	if replayed != nil && replayed.summary == expected {
 		return replayed
 	}
 	// The summary detects an unreadable page that was needed.
-	stored, _, _ := getValue(r.reference, makeKey(pageTable, id, number), decodePage)
+	stored, _, _ := getValue(r.reference, key, decodePage)
+	id, number := key.getObject(), key.getPosition()%(1<<versionShift)
 	blocks := getPageSpan(number)
 	restored := &page{}
 	for block := blocks.start; block < blocks.end && restored.summary != expected; block++ {

@@ -106,7 +106,7 @@ func (s *Store) removeGarbage(id object.ID, firstBlock uint64) (nextBlock uint64
 	if !header.hasGarbage {
 		return maxBlockCount, nil
 	}
-	step, err := o.limitToClearedPages(span{firstBlock, maxBlockCount})
+	step, err := o.limitPageCount(span{firstBlock, maxBlockCount}, maxClearedPages)
 	if err != nil {
 		return 0, err
 	}
@@ -115,16 +115,38 @@ func (s *Store) removeGarbage(id object.ID, firstBlock uint64) (nextBlock uint64
 	return step.end, err
 }
 
+// expireTombstone also expires what remains of the root of the object's family.
 func (s *Store) expireTombstone(id object.ID) error {
-	o, err := s.lockObject(id, lockExclusive)
-	if err != nil {
-		return err
-	}
-	defer o.unlock()
-	if watermark := s.getWatermark(); o.entry.header.CanExpire(watermark) && !o.entry.header.hasGarbage {
-		_, err = o.commitRecord(record{watermark: watermark})
+	root, err := s.removeExpiredEntry(id)
+	if err == nil && root != id {
+		_, err = s.removeExpiredEntry(root)
 	}
 	return err
+}
+
+// removeExpiredEntry leaves a root its family while that has pages. A restore of the metadata
+// can make the root a copy target, which would otherwise take those pages for its own.
+func (s *Store) removeExpiredEntry(id object.ID) (root object.ID, _ error) {
+	o, err := s.lockObject(id, lockExclusive)
+	if err != nil {
+		return id, err
+	}
+	defer o.unlock()
+	header, removal := o.entry.header, record{watermark: s.getWatermark()}
+	if !header.CanExpire(removal.watermark) || header.hasGarbage {
+		return id, nil
+	}
+	if header.family == id {
+		if hasPages, err := s.hasPageGroups(id); err != nil {
+			return id, err
+		} else if hasPages {
+			removal.header.family = id
+		}
+	}
+	if removal.header != header {
+		_, err = o.commitRecord(removal)
+	}
+	return header.getRoot(id), err
 }
 
 // cleaner moves the live blocks of sparse segments to the head of the log. A

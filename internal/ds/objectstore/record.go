@@ -43,6 +43,7 @@ type record struct {
 	serviceState   []byte
 
 	object object.ID
+	link   link
 	// clearedBlocks become holes.
 	clearedBlocks span
 	// damagedBlocks become damaged.
@@ -62,6 +63,8 @@ type record struct {
 
 	// sequence is that of the record's frame, once it has one. It is not encoded.
 	sequence uint64
+	// skipsBlocks is set by reduceForRebuild. It is not encoded.
+	skipsBlocks bool
 }
 
 // The first integer of a record is its kind.
@@ -69,6 +72,7 @@ const (
 	objectRecordKind = iota
 	serviceStateRecordKind
 	unreadableRecordKind
+	linkRecordKind
 )
 
 func (r *record) appendEncoding(buffer []byte) []byte {
@@ -78,6 +82,8 @@ func (r *record) appendEncoding(buffer []byte) []byte {
 	kind := uint64(objectRecordKind)
 	if r.isUnreadable {
 		kind = unreadableRecordKind
+	} else if r.link.kind != linkNone {
+		kind = linkRecordKind
 	}
 	buffer = appendIntegers(buffer, kind, uint64(r.object.File), uint64(r.object.Serial), uint64(r.watermark))
 	buffer = r.header.appendEncoding(buffer)
@@ -88,19 +94,22 @@ func (r *record) appendEncoding(buffer []byte) []byte {
 	for _, checksum := range r.checksums {
 		buffer = binary.LittleEndian.AppendUint64(buffer, checksum)
 	}
+	if kind == linkRecordKind {
+		buffer = r.link.appendEncoding(buffer)
+	}
 	return buffer
 }
 
 // decodeRecord returns a record that does not alias the input.
 func decodeRecord(d *decoder) record {
-	kind := d.readBoundedInteger(unreadableRecordKind)
+	kind := d.readBoundedInteger(linkRecordKind)
 	if kind == serviceStateRecordKind {
 		state := d.readBytes(d.readBoundedInteger(MaxServiceStateBytes))
 		return record{isServiceState: true, serviceState: append([]byte(nil), state...)}
 	}
 	r := record{
 		isUnreadable:   kind == unreadableRecordKind,
-		object:         object.ID{File: object.FileID(d.readInteger()), Serial: object.Epoch(d.readInteger())},
+		object:         decodeObjectID(d),
 		watermark:      object.Epoch(d.readInteger()),
 		header:         decodeObjectHeader(d),
 		clearedBlocks:  decodeSpan(d, maxBlockCount),
@@ -111,6 +120,9 @@ func decodeRecord(d *decoder) record {
 	}
 	for range d.readBoundedInteger(min(maxRecordBlocks, maxBlockCount-r.firstBlock)) {
 		r.checksums = append(r.checksums, d.readWord())
+	}
+	if kind == linkRecordKind {
+		r.link = decodeLink(d)
 	}
 	return r
 }

@@ -78,7 +78,7 @@ func (s *Store) recoverState() error {
 	}
 	for _, frame := range tail {
 		for _, suspect := range frame.suspects {
-			if _, err := s.scrubPage(suspect.object, suspect.page); err != nil {
+			if err := s.scrubPageGroup(suspect); err != nil {
 				return err
 			}
 		}
@@ -159,6 +159,7 @@ func (s *Store) loadSuperblock(segments []segmentID) (err error) {
 	return writeSuperblock(s.config.FileSystem, s.config.Directory, s.superblock)
 }
 
+// pageReference names a page of an object without a family, or a page group by the root of its family.
 type pageReference struct {
 	object object.ID
 	page   uint64
@@ -175,7 +176,7 @@ func verifyFrame(header *frameHeader, data []byte) tailFrame {
 	for _, r := range header.records {
 		for i, checksum := range r.checksums {
 			if computeChecksum(data[:blockSize]) != checksum {
-				frame.suspects = append(frame.suspects, pageReference{r.object, (r.firstBlock + uint64(i)) / pageBlocks})
+				frame.suspects = append(frame.suspects, pageReference{r.header.getRoot(r.object), (r.firstBlock + uint64(i)) / pageBlocks})
 			}
 			data = data[blockSize:]
 		}

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -26,9 +27,11 @@ const (
 	pageListTable table = 'l'
 	// objectTable: object -> objectEntry.
 	objectTable table = 'o'
-	// pageTable: object, page number -> page.
+	// pageTable: object, page number -> page. For a family, see makeVersionKey.
 	pageTable table = 'p'
-	// summaryTable: object, page number -> summary. It repeats the summary of
+	// versionTable: root of a family, page number -> versionList.
+	versionTable table = 'r'
+	// summaryTable: object, page number -> pageEntry. It repeats the summary of
 	// each page densely, so that a scan of a large object reads little.
 	summaryTable table = 's'
 	// tombstoneTable: minimum epoch, object -> marker, for entries that can expire.
@@ -135,7 +138,14 @@ type objectHeader struct {
 	prefix     object.CurrentPrefix
 	// truncateEpoch is that of the latest fence with a truncate, even if it removed no byte.
 	truncateEpoch object.Epoch
+	// family is the root of the object's family, or zero; see page_group.go. Once set, it never changes.
+	family object.ID
 }
+
+func (h objectHeader) hasFamily() bool { return h.family != object.ID{} }
+
+// getRoot returns the object under whose ID the index has the pages of id, which has the header h.
+func (h objectHeader) getRoot(id object.ID) object.ID { return cmp.Or(h.family, id) }
 
 // The flags of an encoded header. Formats before 5 have only garbageFlag.
 const (
@@ -145,11 +155,12 @@ const (
 	// These flags announce fields that follow.
 	explicitPrefixFlag
 	truncateEpochFlag
+	familyFlag
 	maxHeaderFlags = 1<<iota - 1
 )
 
 func (h objectHeader) appendEncoding(buffer []byte) []byte {
-	flags := encodeBool(h.hasGarbage)*garbageFlag | encodeBool(h.truncateEpoch != 0)*truncateEpochFlag
+	flags := encodeBool(h.hasGarbage)*garbageFlag | encodeBool(h.truncateEpoch != 0)*truncateEpochFlag | encodeBool(h.hasFamily())*familyFlag
 	if h.prefix == object.NewWholePrefix(h.MinimumEpoch) {
 		flags |= wholePrefixFlag
 	} else if h.prefix != (object.CurrentPrefix{}) {
@@ -162,6 +173,9 @@ func (h objectHeader) appendEncoding(buffer []byte) []byte {
 	}
 	if flags&truncateEpochFlag != 0 {
 		buffer = appendIntegers(buffer, uint64(h.truncateEpoch))
+	}
+	if flags&familyFlag != 0 {
+		buffer = appendIntegers(buffer, uint64(h.family.File), uint64(h.family.Serial))
 	}
 	return buffer
 }
@@ -189,6 +203,9 @@ func decodeObjectHeader(d *decoder) objectHeader {
 	if flags&truncateEpochFlag != 0 {
 		header.truncateEpoch = object.Epoch(d.readInteger())
 	}
+	if flags&familyFlag != 0 {
+		header.family = decodeObjectID(d)
+	}
 	return header
 }
 
@@ -213,7 +230,7 @@ func (e objectEntry) getMarkerKey(id object.ID) indexKey {
 		return makeKey(garbageTable, id, 0)
 	case e.summary.damagedCount > 0:
 		return makeKey(damagedTable, id, 0)
-	case e.header.Presence != fencing.Present && e.header != objectHeader{}:
+	case e.header.Presence != fencing.Present && e.header != objectHeader{family: e.header.family}:
 		return indexKey{tombstoneTable, [3]uint64{uint64(e.header.MinimumEpoch), uint64(id.File), uint64(id.Serial)}}
 	}
 	return indexKey{}

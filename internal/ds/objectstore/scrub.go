@@ -86,8 +86,8 @@ func (s *Store) ScrubObject(id object.ID, offset uint64) (nextOffset uint64, err
 
 // findNextPage returns the first page from cursor on that has data, or the zero ScrubCursor.
 func (s *Store) findNextPage(cursor ScrubCursor) (next ScrubCursor, found bool, err error) {
-	err = scanValues(s.index, makeKey(summaryTable, cursor.Object, cursor.Offset/pageBytes), getTableEnd(summaryTable), decodeSummary,
-		func(key indexKey, _ summary) bool {
+	err = scanValues(s.index, makeKey(summaryTable, cursor.Object, cursor.Offset/pageBytes), getTableEnd(summaryTable), decodePageEntry,
+		func(key indexKey, _ pageEntry) bool {
 			next = ScrubCursor{Object: key.getObject(), Offset: key.getPosition() * pageBytes}
 			found = true
 			return false
@@ -103,7 +103,7 @@ func (s *Store) scrubPage(id object.ID, number uint64) (bytesRead uint64, err er
 	if err != nil {
 		return 0, err
 	}
-	current, err := s.getPage(id, number)
+	current, err := o.getPage(number)
 	var failures []blockFailure
 	if current != nil && err == nil && o.entry.header.Presence == fencing.Present {
 		buffer := getFrameBuffer()

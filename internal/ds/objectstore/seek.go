@@ -69,7 +69,7 @@ func (o *lockedObject) findHoleBlock(start uint64) (uint64, error) {
 
 // findInPage searches the page of the block start, from that block on. Without a match it returns the end of the page.
 func (o *lockedObject) findInPage(start uint64, seeksData bool) (block uint64, found bool, err error) {
-	current, err := o.store.getPage(o.id, start/pageBlocks)
+	current, err := o.getPage(start / pageBlocks)
 	if err != nil {
 		return 0, false, err
 	}

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func (segment segmentID) containsBlock(block location) bool { return block.getSegment() == segment }
@@ -27,7 +25,7 @@ func (l pageList) appendFrame(header *frameHeader) pageList {
 	for _, r := range header.records {
 		pages := span{r.firstBlock, r.firstBlock + uint64(len(r.checksums))}.scaleDown(pageBlocks)
 		for number := pages.start; number < pages.end; number++ {
-			l = append(l, pageReference{r.object, number})
+			l = append(l, pageReference{r.header.getRoot(r.object), number})
 		}
 	}
 	return l
@@ -42,8 +40,7 @@ func (l pageList) appendEncoding(buffer []byte) []byte {
 
 func decodePageList(d *decoder) (list pageList) {
 	for len(d.remaining) > 0 {
-		id := object.ID{File: object.FileID(d.readInteger()), Serial: object.Epoch(d.readInteger())}
-		list = append(list, pageReference{id, d.readInteger()})
+		list = append(list, pageReference{decodeObjectID(d), d.readInteger()})
 	}
 	return list
 }

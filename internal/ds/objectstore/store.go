@@ -11,8 +11,8 @@
 // the backup and the index as of that position, then the superblock, and only
 // then are the segments and blocks that this index does not reference removed.
 //
-// Lock order: one object lock, Store.checkpointMutex, Store.changeGate, then
-// the internal locks of the log, the index and the space map.
+// Lock order: one object lock (two for a clone, by their hashes), one family lock, Store.checkpointMutex,
+// Store.changeGate, then the internal locks of the log, the index and the space map.
 package objectstore
 
 import (
@@ -108,6 +108,8 @@ type Store struct {
 	hasHiddenQuota bool
 
 	objectLocks [objectLockCount]objectLock
+	// familyLocks are to the page groups of families what objectLocks are to other pages.
+	familyLocks [objectLockCount]sync.RWMutex
 	// changeGate is held shared while a record is appended and applied, and
 	// exclusively while a checkpoint takes its snapshot.
 	changeGate      sync.RWMutex

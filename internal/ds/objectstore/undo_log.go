@@ -129,7 +129,7 @@ func (s *Store) updateUndoLog(previous objectHeader, r *record, dataStart locati
 	if s.undo.queueByObject == nil {
 		return nil // A rebuild of the index replays only some of the records.
 	}
-	if r.header.isFenced() || r.header.Presence != fencing.Present {
+	if r.header.isFenced() || r.header.Presence != fencing.Present || r.link.kind != linkNone {
 		if r.header.State != previous.State {
 			s.removeUndoEntries(r.object)
 		}
@@ -145,7 +145,7 @@ func (s *Store) updateUndoLog(previous objectHeader, r *record, dataStart locati
 		sequence: r.sequence, previousLength: previous.Length, addedRanges: addedRanges,
 	}
 	for number := r.firstBlock; number < min(r.firstBlock+uint64(len(r.checksums)), countBlocks(previous.Length)); number++ {
-		current, err := s.getPage(r.object, number/pageBlocks)
+		current, err := s.getObjectPage(r.object, r.header, number/pageBlocks)
 		if err != nil {
 			return err
 		}

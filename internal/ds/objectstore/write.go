@@ -72,7 +72,13 @@ func (o *lockedObject) writeRange(access fencing.Access, bytes span, data []byte
 		if isPartial {
 			r.writtenBytes = chunk
 		}
-		if err := o.writeChunk(r, chunk, data[chunk.start-offset:chunk.end-offset]); errors.Is(err, ErrDamaged) && access.Mode == fencing.Copy {
+		var err error
+		if chunkData := data[chunk.start-offset : chunk.end-offset]; access.Mode == fencing.Copy && header.hasFamily() {
+			err = o.writeDeduplicated(r, chunk, chunkData)
+		} else {
+			err = o.writeChunk(r, chunk, chunkData)
+		}
+		if errors.Is(err, ErrDamaged) && access.Mode == fencing.Copy {
 			return errors.Join(err, o.discardUnreadableBlocks(chunk.scaleDown(blockSize)))
 		} else if err != nil {
 			return err

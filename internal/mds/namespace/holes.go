@@ -28,6 +28,11 @@ func (i *Inode) SetSize(size, writtenBytes uint64) {
 	i.Size = size
 }
 
+// CopySize gives the inode the size and the holes of source.
+func (i *Inode) CopySize(source *Inode) {
+	i.Size, i.holeBytes, i.trailingHoleBytes = source.Size, source.holeBytes, source.trailingHoleBytes
+}
+
 // GetDataEnd returns an offset after which the file has no committed write.
 func (i *Inode) GetDataEnd() uint64 { return i.Size - min(i.Size, i.trailingHoleBytes) }
 

@@ -44,7 +44,7 @@ func (c *compound) savesContent(arguments nfs4.Args) bool {
 	case *nfs4.CloseArgs:
 		// Linux can return from close before its LAYOUTCOMMIT.
 		return c.profile.Has(clientstate.FlushesPageCache) && c.layouts.HasUnfinishedWrites(c.current.file)
-	case *nfs4.CommitArgs, *nfs4.AllocateArgs:
+	case *nfs4.CommitArgs, *nfs4.AllocateArgs, *nfs4.CloneArgs:
 		return true
 	}
 	return false
@@ -58,7 +58,7 @@ func findChangedRange(arguments nfs4.Args, size uint64) (start, end uint64) {
 		if xdr.Unmarshal(args.Body, &body) == nil {
 			return body.StartOffset, *args.LastWriteOffset + 1
 		}
-	case *nfs4.SetAttrArgs, *nfs4.AllocateArgs:
+	case *nfs4.SetAttrArgs, *nfs4.AllocateArgs, *nfs4.CloneArgs:
 		return size, math.MaxInt64
 	}
 	return 0, math.MaxInt64

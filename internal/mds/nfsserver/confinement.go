@@ -129,7 +129,7 @@ func (c *compound) checkConfinement(arguments nfs4.Args) error {
 		if args.Claim == nfs4.ClaimFH && c.current.isSet && requested&^c.opens.GetAccess(c.client, c.current.file) != 0 {
 			return c.checkInSubtree(c.current.file)
 		}
-	case *nfs4.WriteArgs, *nfs4.AllocateArgs, *nfs4.SetAttrArgs, *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
+	case *nfs4.WriteArgs, *nfs4.AllocateArgs, *nfs4.CloneArgs, *nfs4.SetAttrArgs, *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
 		if c.current.isSet && c.opens.GetAccess(c.client, c.current.file)&openstate.ShareWrite == 0 {
 			return c.checkInSubtree(c.current.file)
 		}

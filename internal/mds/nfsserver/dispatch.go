@@ -83,6 +83,8 @@ func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
 		return c.commitData(args)
 	case *nfs4.AllocateArgs:
 		return nil, c.allocateRange(args)
+	case *nfs4.CloneArgs:
+		return nil, c.cloneFile(args)
 	case *nfs4.SeekArgs:
 		return c.seekContent(args)
 

@@ -102,7 +102,7 @@ func (c *compound) checkReadOnly(arguments nfs4.Args) error {
 func needsWritableExport(arguments nfs4.Args) bool {
 	switch args := arguments.(type) {
 	case *nfs4.CreateArgs, *nfs4.LinkArgs, *nfs4.RemoveArgs, *nfs4.RenameArgs, *nfs4.SetAttrArgs,
-		*nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs, *nfs4.WriteArgs, *nfs4.AllocateArgs:
+		*nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs, *nfs4.WriteArgs, *nfs4.AllocateArgs, *nfs4.CloneArgs:
 		return true
 	case *nfs4.OpenArgs:
 		return args.Create || args.ShareAccess&nfs4.ShareAccessWrite != 0 || args.ShareDeny != 0

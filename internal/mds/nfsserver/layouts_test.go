@@ -153,6 +153,10 @@ func (f *fakeLayouts) SetAttributes(_ context.Context, client clientstate.Key, f
 	})
 }
 
+func (f *fakeLayouts) CopyFile(context.Context, clientstate.Key, object.FileID, object.FileID, namespace.BatchHook, func(*namespace.Inode, uint64) error) error {
+	return nfs4.ErrXDev
+}
+
 func (f *fakeLayouts) ExtendFile(ctx context.Context, client clientstate.Key, file object.FileID, _ uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) error {
 	_, err := f.SetAttributes(ctx, client, file, nil, hook, change)
 	return err

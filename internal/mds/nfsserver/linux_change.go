@@ -13,7 +13,7 @@ import (
 )
 
 // Linux discards the cached pages of a file when it sees a new change attribute, except in the reply
-// to its own LAYOUTCOMMIT, WRITE, ALLOCATE, SETXATTR or REMOVEXATTR. There it assumes that it caused the whole
+// to its own LAYOUTCOMMIT, WRITE, ALLOCATE, CLONE, SETXATTR or REMOVEXATTR. There it assumes that it caused the whole
 // difference. For example, host A caches a file at change 5, host B commits a write (6), and A commits
 // a write to another range (7). No later open on A would show the write of B.
 //
@@ -29,7 +29,7 @@ func (c *compound) isCachedByLinux(inode *namespace.Inode) bool {
 func (c *compound) recordRevealedChange(inode *namespace.Inode) error {
 	switch {
 	case !c.isCachedByLinux(inode):
-	case c.hasExecuted(nfs4.OpAllocate):
+	case c.hasExecuted(nfs4.OpAllocate), c.hasExecuted(nfs4.OpClone):
 		return c.incrementChange(inode.ID)
 	case c.hasExecuted(nfs4.OpWrite):
 		if !c.isRelayed() || !c.opens.IsKnownChange(c.client, inode.ID, inode.Change) {

@@ -47,6 +47,8 @@ type Fence struct {
 type FenceResult struct {
 	Status object.Status
 	Prefix object.CurrentPrefix
+	// Origin is that of control.ObjectHistory.
+	Origin object.FileID
 	// HasWrittenRanges means that a client has written to the object while it was a partial mirror.
 	HasWrittenRanges bool
 	Err              error
@@ -66,9 +68,10 @@ type Copy struct {
 	IsPause bool
 	// IsExtra means that the target is an extra mirror.
 	IsExtra bool
-	// Prefix and IsSourceCurrent are those of control.CopyRequest.
+	// Prefix, IsSourceCurrent and Origin are those of control.CopyRequest.
 	Prefix          object.CurrentPrefix
 	IsSourceCurrent bool
+	Origin          object.FileID
 }
 
 // GetPriority returns how the data servers must throttle the copy.

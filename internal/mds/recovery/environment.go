@@ -55,6 +55,8 @@ type Placement struct {
 	// RequiredBytes is the free space without which a copy cannot finish. It excludes holes.
 	RequiredBytes uint64
 	File          object.FileID
+	// Origin, unless it is zero, selects the same server for all clones of one file, so that they share blocks there too.
+	Origin object.FileID
 	// ReservedBytes of the chosen server are kept from other files until the repair of File completes or stalls.
 	ReservedBytes uint64
 }

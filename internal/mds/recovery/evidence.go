@@ -23,12 +23,14 @@ const (
 	EvidenceDamage
 	EvidenceRelocation
 	EvidenceMirrorCount
+	// EvidenceClone is no failure: the file was cloned while a write had reached only some mirrors.
+	EvidenceClone
 )
 
 var evidenceNames = [...]string{
 	"error report", "report for a changed mirror set", "missing reclaim", "client lost",
 	"recall timeout", "data server failure", "data loss on a mirror", "mirrors differ",
-	"damaged data", "relocation", "mirror count",
+	"damaged data", "relocation", "mirror count", "cloned during a write",
 }
 
 func (e Evidence) String() string {

@@ -40,7 +40,8 @@ func (t *mirrorTrust) dropFailedExtras() {
 	})
 	t.dropExtras(func(extra *Mirror) bool {
 		server := t.getServer(extra)
-		return !canHoldExtra(server) || server.Boot != extra.Boot
+		// Those of a file without mirrors belong to a clone, which needs no space.
+		return !canHoldExtra(server) && len(t.Mirrors) > 0 || server.Boot != extra.Boot
 	})
 }
 

@@ -68,10 +68,11 @@ type Mirror struct {
 
 // mirrorRound is what the current round of fences and copies has learned about a mirror.
 type mirrorRound struct {
-	// fenceEpoch is zero until the mirror is fenced; status and prefix are valid from then on.
+	// fenceEpoch is zero until the mirror is fenced; status, prefix and origin are valid from then on.
 	fenceEpoch object.Epoch
 	status     object.Status
 	prefix     object.CurrentPrefix
+	origin     object.FileID
 	copyCount  int
 	// isExhausted means that a copy finished without making the mirror identical.
 	isExhausted bool

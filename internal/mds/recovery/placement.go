@@ -92,7 +92,7 @@ func (p *mirrorPlacer) makePlacement(peers []*Mirror, avoided []object.StoreID) 
 		File: p.ID, Excluded: slices.Clone(avoided), Length: max(p.Length, p.round.recordedSize), RequiredBytes: p.getRequiredBytes(isLeavingFullServer),
 	}
 	if source := p.findMirrorBySerial(p.Source); source != nil && source.isFenced() {
-		placement.Length = source.round.status.Length
+		placement.Length, placement.Origin = source.round.status.Length, source.round.origin
 	}
 	for index := range p.Mirrors {
 		placement.Excluded = append(placement.Excluded, p.Mirrors[index].Store)

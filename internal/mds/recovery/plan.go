@@ -205,7 +205,7 @@ func (p *repairPlanner) ApplyFences(action Action, results []FenceResult, record
 			continue
 		}
 		p.round.recordedSize = recordedSize
-		mirror.round = mirrorRound{fenceEpoch: fence.Epoch, status: results[index].Status, prefix: results[index].Prefix}
+		mirror.round = mirrorRound{fenceEpoch: fence.Epoch, status: results[index].Status, prefix: results[index].Prefix, origin: results[index].Origin}
 		if mirror.hasTruncate() {
 			mirror.TruncateLength = object.NoTruncate
 			p.markChanged()

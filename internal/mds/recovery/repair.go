@@ -192,7 +192,7 @@ func (p *repairPlanner) planCopy(mode object.CopyMode, source, target *Mirror) A
 	return Action{Kind: ActionCopy, Copy: Copy{
 		Mode: mode, Epoch: p.round.epoch, Source: p.Locate(source), Target: p.Locate(target), Length: source.round.status.Length,
 		Budget: budget, IsUrgent: p.grants.hasWaitingWriter() || mode != object.CopyDifferences,
-		Prefix: p.trust.choosePrefixForCopy(source, target), IsSourceCurrent: source.ReceivesWrites(),
+		Prefix: p.trust.choosePrefixForCopy(source, target), IsSourceCurrent: source.ReceivesWrites(), Origin: source.round.origin,
 	}}
 }
 
@@ -251,7 +251,7 @@ func (p *repairPlanner) completeRepair(kept []*Mirror) {
 	}
 	p.suspensionEnd, p.missingTarget, p.hasOverlayMetDamage = time.Time{}, nil, false
 	p.recordEvent(Event{Kind: EventVerified, Value: status.Length})
-	p.effects.IsRepairComplete = true
+	p.effects.IsRepairComplete = p.Evidence != EvidenceClone
 	// Readers may have cached unsaved bytes from a mirror that was overwritten or dropped.
 	p.effects.IsContentChanged = p.effects.IsContentChanged || p.IsUnverified
 	p.markVerified(status)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -17,33 +18,40 @@ const pauseCopyTimeout = 10 * time.Second
 // errUnavailable means that the run of the server that a call is meant for is not up.
 var errUnavailable = errors.New("the data server is down or has restarted")
 
-// pendingFence is a fence in a server's queue.
+// pendingFence is a fence in a server's queue. It is sent to done once result is final.
 type pendingFence struct {
 	fence  recovery.Fence
-	result *recovery.FenceResult
-	done   chan<- struct{}
+	index  int
+	result recovery.FenceResult
+	done   chan<- *pendingFence
 }
 
 // Fence sends the fences, batched with those of other files, and returns one
 // result for each. A call ends when its server is found to be down.
 func (r *Registry) Fence(fences []recovery.Fence) ([]recovery.FenceResult, error) {
-	results := make([]recovery.FenceResult, len(fences))
-	done := make(chan struct{}, len(fences))
+	return r.FenceUntilDone(r.ctx, fences), r.ctx.Err()
+}
+
+// FenceUntilDone is Fence that also returns when ctx ends. The unanswered fences then have an error, and may yet take effect.
+func (r *Registry) FenceUntilDone(ctx context.Context, fences []recovery.Fence) []recovery.FenceResult {
+	results := slices.Repeat([]recovery.FenceResult{{Err: errUnavailable}}, len(fences))
+	done := make(chan *pendingFence, len(fences))
 	for index, fence := range fences {
 		select {
-		case r.findServer(fence.Store).fences <- &pendingFence{fence: fence, result: &results[index], done: done}:
+		case r.findServer(fence.Store).fences <- &pendingFence{fence: fence, index: index, done: done}:
+		case <-ctx.Done():
 		case <-r.ctx.Done():
-			return nil, r.ctx.Err()
 		}
 	}
 	for range fences {
 		select {
-		case <-done:
+		case answered := <-done:
+			results[answered.index] = answered.result
+		case <-ctx.Done():
 		case <-r.ctx.Done():
-			return nil, r.ctx.Err()
 		}
 	}
-	return results, nil
+	return results
 }
 
 // sendFences keeps one batch of fences in flight.
@@ -83,7 +91,7 @@ func (s *server) sendFenceBatch(batch []*pendingFence) {
 	for index, pending := range sent {
 		if pending.result.Err = err; err == nil {
 			status, prefix := reply.Statuses[index], reply.Histories[index].Prefix
-			pending.result.Status, pending.result.Prefix = status, prefix
+			pending.result.Status, pending.result.Prefix, pending.result.Origin = status, prefix, reply.Histories[index].Origin
 			if fence := pending.fence; fence.QueriesWrittenRanges && !prefix.IsKnown() && status.Length > 0 {
 				source := control.CopySource{Header: current.header, Epoch: fence.Epoch, Object: fence.Object}
 				pending.result.HasWrittenRanges, pending.result.Err = current.HasWrittenRanges(s.registry.ctx, source, status.Length)
@@ -140,7 +148,7 @@ func (r *Registry) sendCopy(planned recovery.Copy, isAwaited func() bool) (objec
 		Header: current.header, Mode: planned.Mode, Epoch: planned.Epoch,
 		Target: planned.Target.Object, Source: planned.Source.Object,
 		SourceAddress: source.ControlAddress, SourceBoot: planned.Source.Boot,
-		Budget: planned.Budget, Priority: planned.GetPriority(), Prefix: planned.Prefix, IsSourceCurrent: planned.IsSourceCurrent,
+		Budget: planned.Budget, Priority: planned.GetPriority(), Prefix: planned.Prefix, IsSourceCurrent: planned.IsSourceCurrent, Origin: planned.Origin,
 	})
 	if err == nil && !target.recordSequence(current.header.Boot, reply.Sequence) {
 		err = errUnavailable

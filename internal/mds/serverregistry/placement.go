@@ -32,7 +32,7 @@ func (r *Registry) ChooseServer(placement recovery.Placement) (object.StoreID, b
 	}
 	servers := r.servers.Load().list
 	var candidates []*server
-	for drawCount := 0; drawCount < maxDrawCount && len(candidates) < 2 && len(servers) > 0; drawCount++ {
+	for drawCount := 0; drawCount < maxDrawCount && len(candidates) < 2 && len(servers) > 0 && placement.Origin == 0; drawCount++ {
 		if drawn := servers[rand.IntN(len(servers))]; isPreferred(drawn.view.Load()) {
 			candidates = append(candidates, drawn)
 		}
@@ -47,7 +47,7 @@ func (r *Registry) ChooseServer(placement recovery.Placement) (object.StoreID, b
 	}
 	chosen := candidates[0]
 	for _, candidate := range candidates[1:] {
-		if candidate.getPlacementCost() < chosen.getPlacementCost() {
+		if candidate.getPlacementCost(placement.Origin) < chosen.getPlacementCost(placement.Origin) {
 			chosen = candidate
 		}
 	}
@@ -62,6 +62,10 @@ func (r *Registry) ChooseServer(placement recovery.Placement) (object.StoreID, b
 // placementWeight scales recentPlacementCount, so that its integer decay is gradual.
 const placementWeight = 64
 
-func (s *server) getPlacementCost() float64 {
+// getPlacementCost uses rendezvous hashing for a file with an origin.
+func (s *server) getPlacementCost(origin object.FileID) float64 {
+	if origin != 0 {
+		return float64(rand.NewPCG(uint64(origin), uint64(s.view.Load().Store)).Uint64())
+	}
 	return float64(s.recentPlacementCount.Load()+placementWeight) / float64(s.view.Load().Health.FreeBytes+1)
 }

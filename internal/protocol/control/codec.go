@@ -155,6 +155,7 @@ func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
 	if c.HasMoreFields() {
 		for index := range v.Fences {
 			xdr.Bool(c, &v.Fences[index].IsComplete)
+			codeID(c, &v.Fences[index].CloneSource)
 			if undo := v.Fences[index].Undo; undo != nil {
 				xdr.Int64(c, &undo.RevokeTime)
 				xdr.Uint64(c, &undo.SavedSequence)
@@ -196,6 +197,7 @@ func (v *FenceReply) CodeXDR(c *xdr.Codec) {
 		for index := range v.Histories {
 			codePrefix(c, &v.Histories[index].Prefix)
 			xdr.Uint64(c, &v.Histories[index].TruncateEpoch)
+			xdr.Uint64(c, &v.Histories[index].Origin)
 		}
 	}
 }
@@ -206,6 +208,7 @@ func (v *CopyRequest) CodeXDR(c *xdr.Codec) {
 	if c.HasMoreFields() {
 		codePrefix(c, &v.Prefix)
 		xdr.Bool(c, &v.IsSourceCurrent)
+		xdr.Uint64(c, &v.Origin)
 	}
 }
 

@@ -137,6 +137,8 @@ type ObjectHistory struct {
 	Prefix object.CurrentPrefix
 	// TruncateEpoch is that of the latest fence with a truncate, or zero.
 	TruncateEpoch object.Epoch
+	// Origin is the same for an object and all its clones. It is zero for any other object.
+	Origin object.FileID
 }
 
 // CopyRequest is sent to the target's DS, which reads from the source's DS.
@@ -159,6 +161,8 @@ type CopyRequest struct {
 	// IsSourceCurrent means that a finished copy leaves the target complete, so its prefix becomes
 	// whole. If Prefix.Epoch equals Epoch, a CopyDifferences also extends the prefix as it proceeds.
 	IsSourceCurrent bool
+	// Origin is that of the source. A new target shares equal blocks with the other objects that have it.
+	Origin object.FileID
 }
 
 // CopyOverheadBytes is the amount of data whose transfer costs about as much as

@@ -59,6 +59,7 @@ const (
 	OpLayoutError        Opcode = 64
 	OpLayoutStats        Opcode = 65
 	OpSeek               Opcode = 69
+	OpClone              Opcode = 71
 	OpGetXattr           Opcode = 72
 	OpSetXattr           Opcode = 73
 	OpListXattrs         Opcode = 74
@@ -149,6 +150,7 @@ var operationTypeByOpcode = [lastOpcode42 + 1]operationType{
 	OpLayoutError:        {"LAYOUTERROR", newArgs[LayoutErrorArgs]},
 	OpLayoutStats:        {"LAYOUTSTATS", newArgs[LayoutStatsArgs]},
 	OpSeek:               {"SEEK", newArgs[SeekArgs]},
+	OpClone:              {"CLONE", newArgs[CloneArgs]},
 	OpGetXattr:           {"GETXATTR", newArgs[GetXattrArgs]},
 	OpSetXattr:           {"SETXATTR", newArgs[SetXattrArgs]},
 	OpListXattrs:         {"LISTXATTRS", newArgs[ListXattrsArgs]},

@@ -9,7 +9,7 @@ const ReplayRetention = time.Hour
 // HasReplayRecord reports whether the server remembers the success of the operation for ReplayRetention.
 func (o Opcode) HasReplayRecord() bool {
 	switch o {
-	case OpCreate, OpLink, OpRemove, OpRename, OpRenameExclusive, OpSetAttr, OpAllocate, OpSetXattr, OpRemoveXattr:
+	case OpCreate, OpLink, OpRemove, OpRename, OpRenameExclusive, OpSetAttr, OpAllocate, OpClone, OpSetXattr, OpRemoveXattr:
 		return true
 	default:
 		return false

@@ -128,6 +128,7 @@ func getOpenSamples() []sample {
 			&ReadResult{EOF: true, Data: []byte("data")}, list(1, "data")},
 		{&WriteArgs{StateID: testStateID, Offset: 1, Stability: FileSync, Data: []byte("d")}, list(38, stateID, u64(1), 2, "d"),
 			&WriteResult{Count: 3, Stability: DataSync, Verifier: testVerifier}, list(3, 1, verifier)},
+		{&CloneArgs{testStateID, testStateID, 1, 2, 3}, list(71, stateID, stateID, u64(1), u64(2), u64(3)), nil, nil},
 		{&AllocateArgs{StateID: testStateID, Offset: 1, Length: 2}, list(59, stateID, u64(1), u64(2)), nil, nil},
 		{&SeekArgs{StateID: testStateID, Offset: 2, SeeksHole: true}, list(69, stateID, u64(2), 1), &SeekResult{EOF: true, Offset: 3}, list(1, u64(3))},
 		{&CommitArgs{Offset: 1, Count: 2}, list(5, u64(1), 2), &CommitResult{Verifier: testVerifier}, list(verifier)},

@@ -48,3 +48,23 @@ func (v *SeekResult) CodeXDR(c *xdr.Codec) {
 	xdr.Bool(c, &v.EOF)
 	xdr.Uint64(c, &v.Offset)
 }
+
+// CloneArgs holds the arguments of CLONE (RFC 7862 section 15.13). The source is the saved file, and the target the current one.
+type CloneArgs struct {
+	SourceStateID, TargetStateID StateID
+	SourceOffset, TargetOffset   uint64
+	// Count is zero for all bytes up to the end of the source.
+	Count uint64
+}
+
+// Opcode implements Args.
+func (*CloneArgs) Opcode() Opcode { return OpClone }
+
+// CodeXDR implements xdr.Value.
+func (v *CloneArgs) CodeXDR(c *xdr.Codec) {
+	v.SourceStateID.CodeXDR(c)
+	v.TargetStateID.CodeXDR(c)
+	xdr.Uint64(c, &v.SourceOffset)
+	xdr.Uint64(c, &v.TargetOffset)
+	xdr.Uint64(c, &v.Count)
+}

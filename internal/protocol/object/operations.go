@@ -31,6 +31,9 @@ type Fence struct {
 	IsComplete bool
 	// Undo is nil unless a revoked writer could reach the object. It precedes any truncate.
 	Undo *Undo
+	// CloneSource, unless it is zero, is an object on the same DS. The absent Object first gets its content, and shares its
+	// blocks. A DS that cannot do so, or is of an earlier release, reports a prefix that is not whole at Epoch.
+	CloneSource ID
 }
 
 // Undo removes the writes of a revoked writer from an object.

@@ -1,0 +1,106 @@
+package objectstore
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	// maxLinkedPages limits the pages of one record, and so the time for which it can delay a checkpoint.
+	maxLinkedPages = 1024
+	// linkedPageBytes exceeds what one cloned page adds to the index and its backup.
+	linkedPageBytes = 256
+)
+
+// applyCloneFence applies a fence with a CloneSource, or changes nothing. It reads and writes no data, except a last block that the
+// fence truncates. Only its last record makes the prefix whole, so a crash cannot leave a part of the source that passes for a clone.
+func (s *Store) applyCloneFence(fence Fence) (Info, error) {
+	source, target, unlock, err := s.lockClonePair(fence.CloneSource, fence.Object)
+	defer unlock()
+	if err != nil {
+		return Info{}, err
+	}
+	header := target.entry.header
+	isNewTarget := header.Presence == fencing.Absent && !header.hasFamily() && source.id != target.id
+	isCurrent := fence.Epoch > header.MinimumEpoch && fence.Epoch >= s.getWatermark()
+	// A full store still clones, because a deletion or a truncate can depend on it.
+	hasRoom := source.entry.summary.dataCount/pageBlocks*linkedPageBytes < s.space.getTotals().undoBytes
+	if isNewTarget && isCurrent && hasRoom && source.entry.header.Presence != fencing.Deleted {
+		if err = target.linkAllPages(&source); err == nil {
+			err = target.applyFence(fence)
+		}
+	}
+	return target.getInfo(), err
+}
+
+// lockClonePair locks two objects and the family of the first exclusively. The caller calls unlock, also after an error.
+func (s *Store) lockClonePair(sourceID, targetID object.ID) (source, target lockedObject, unlock func(), err error) {
+	source = lockedObject{store: s, id: sourceID, lock: s.getObjectLock(sourceID), mode: lockExclusive}
+	target = lockedObject{store: s, id: targetID, lock: s.getObjectLock(targetID), mode: lockExclusive}
+	first, second := source.lock, target.lock
+	if hashObject(targetID) < hashObject(sourceID) {
+		first, second = second, first
+	}
+	if first.Lock(); second != first {
+		second.Lock()
+	}
+	if err = source.loadEntry(); err == nil {
+		err = target.loadEntry()
+	}
+	source.lockFamily(source.entry.header.getRoot(sourceID))
+	return source, target, func() {
+		if source.unlock(); target.lock != source.lock {
+			target.unlock()
+		}
+	}, err
+}
+
+// linkAllPages makes an absent object a member of the family of source, with the same content.
+func (o *lockedObject) linkAllPages(source *lockedObject) error {
+	header, length := o.entry.header, source.entry.header.Length
+	header.Presence = fencing.Present
+	if length == 0 {
+		return o.replaceHeader(header)
+	}
+	header.family = source.entry.header.getRoot(source.id)
+	if err := source.setFamily(header.family); err != nil {
+		return err
+	}
+	for blocks := (span{0, countBlocks(length)}); !blocks.isEmpty(); {
+		step, err := source.limitPageCount(blocks, maxLinkedPages)
+		if err != nil {
+			return err
+		}
+		header.Length = min(length, step.end*blockSize)
+		if _, err := o.commitRecord(record{header: header, link: link{kind: linkPages, source: source.id, span: step.scaleDown(pageBlocks)}}); err != nil {
+			return err
+		}
+		blocks.start = step.end
+	}
+	return nil
+}
+
+func (o *lockedObject) setFamily(root object.ID) error {
+	header := o.entry.header
+	header.family = root
+	return o.replaceHeader(header)
+}
+
+// scrubPageGroup is scrubPage for each object that can have a page of the group. It searches
+// all objects for the members of a family, because only damage leads here.
+func (s *Store) scrubPageGroup(reference pageReference) error {
+	ids := []object.ID{reference.object}
+	isFamily, err := s.hasPageGroups(reference.object)
+	if isFamily {
+		err = scanTable(s.index, objectTable, decodeObjectEntry, func(key indexKey, entry objectEntry) bool {
+			if entry.header.family == reference.object && key.getObject() != reference.object {
+				ids = append(ids, key.getObject())
+			}
+			return true
+		})
+	}
+	for ; len(ids) > 0 && err == nil; ids = ids[1:] {
+		_, err = s.scrubPage(ids[0], reference.page)
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+package objectstore
+
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// linkKind says which existing pages or blocks of a family a record refers to.
+type linkKind uint8
+
+const (
+	linkNone linkKind = iota
+	// linkPages gives the object, which has only holes there, the pages link.span of the member link.source.
+	linkPages
+	// linkBlocks gives the object the blocks link.span of link.version. They lie in one page.
+	linkBlocks
+	// linkMovedBlocks replaces the blocks of link.version with the record's data, in every version that points
+	// to them. The record's object is the root of the family. No content changes, and the record has no header.
+	linkMovedBlocks
+)
+
+// link is the part of a record that concerns other members of its object's family.
+type link struct {
+	kind    linkKind
+	source  object.ID
+	version pageVersion
+	span    span
+}
+
+func (l link) appendEncoding(buffer []byte) []byte {
+	return appendIntegers(buffer, uint64(l.kind), uint64(l.source.File), uint64(l.source.Serial), uint64(l.version), l.span.start, l.span.end-l.span.start)
+}
+
+func decodeLink(d *decoder) link {
+	return link{linkKind(d.readBoundedInteger(uint64(linkMovedBlocks))), decodeObjectID(d), decodePageVersion(d), decodeSpan(d, maxBlockCount)}
+}
+
+func decodeObjectID(d *decoder) object.ID {
+	return object.ID{File: object.FileID(d.readInteger()), Serial: object.Epoch(d.readInteger())}
+}
+
+func (s *Store) applyPageLinks(r *record, total *summary) error {
+	pages, root := r.link.span, r.header.family
+	// Two scans are several times faster than a lookup for each page.
+	listByPage := map[uint64]versionList{}
+	err := scanValues(s.index, makeKey(versionTable, root, pages.start), makeKey(versionTable, root, pages.end), decodeVersionList,
+		func(key indexKey, list versionList) bool {
+			listByPage[key.getPosition()] = list
+			return true
+		})
+	if err != nil {
+		return err
+	}
+	var numbers []uint64
+	var entries []pageEntry
+	err = s.scanPageEntries(r.link.source, pages, func(number uint64, entry pageEntry) bool {
+		numbers, entries = append(numbers, number), append(entries, entry)
+		return true
+	})
+	for index, number := range numbers {
+		group := pageGroup{store: s, pageReference: pageReference{root, number}, versionList: listByPage[number]}
+		group.addReference(entries[index].version)
+		s.replacePageEntry(r.object, number, pageEntry{}, entries[index], total)
+	}
+	return err
+}
+
+func (s *Store) applyBlockLinks(r *record, total *summary) error {
+	group, err := s.loadPageGroup(pageReference{r.header.family, r.link.span.start / pageBlocks})
+	if err != nil {
+		return err
+	}
+	linked, err := group.getPage(r.link.version)
+	if err != nil {
+		return err
+	}
+	group.markShared(linked.pointers...)
+	if err := group.setMemberPointers(r.object, r.link.span, total, linked.getPointer); err != nil {
+		return err
+	}
+	current, err := s.getObjectPage(r.object, r.header, group.page)
+	if err != nil || !slices.Equal(current.pointers, linked.pointers) {
+		return err
+	}
+	return group.replaceMemberPage(r.object, pageEntry{true, linked.summary, r.link.version}, total)
+}
+
+func (s *Store) applySharedMove(r *record, dataStart location) error {
+	group, err := s.loadPageGroup(pageReference{r.object, r.firstBlock / pageBlocks})
+	if err != nil {
+		return err
+	}
+	named, err := group.getPage(r.link.version)
+	if err != nil {
+		return err
+	}
+	original := named.clone()
+	s.space.addLiveBlocks(dataStart.getSegment(), len(r.checksums))
+	if len(group.versions) > 1 {
+		group.markShared(blockPointer{location: dataStart + location(len(r.checksums)-1)})
+	}
+	for _, counted := range group.versions {
+		current, err := group.getPage(counted.version)
+		for index := 0; index < len(r.checksums) && err == nil; index++ {
+			block := r.firstBlock + uint64(index)
+			if current.getPointer(block) != original.getPointer(block) {
+				continue
+			}
+			if current, err = group.getMutablePage(counted.version); err == nil {
+				err = group.setPointer(current, block, blockPointer{dataStart + location(index), r.checksums[index]})
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package layout
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// clonedBytesPerSecond extends the timeout of a clone for a large file. It is a small fraction of a data server's rate.
+const clonedBytesPerSecond = 8 << 30
+
+// fileClone is one clone; see recovery.ClonePlan. It never holds the locks of both files.
+type fileClone struct {
+	*Manager
+	source, target object.FileID
+	// client is zero for the server's own clone.
+	client       clientstate.Key
+	minCopyCount int
+	// change and hook join the batch that gives the target its content.
+	change func(target *namespace.Inode) error
+	hook   namespace.BatchHook
+
+	sourceInode namespace.Inode
+	plan        recovery.ClonePlan
+	staged      []recovery.Location
+	fences      []recovery.Fence
+	results     []recovery.FenceResult
+}
+
+// CloneFile gives the empty file target the content, size and times of source, without disturbing a writer of source.
+// The content has every write that was saved before the call, and never changes. CloneFile returns once that content is
+// in two failure domains, which takes a full copy if only one mirror of source is available. After an error, target
+// may have any of its states, and the caller deletes it. NFS4ERR_DELAY means that a new target can succeed.
+func (m *Manager) CloneFile(ctx context.Context, source, target object.FileID) error {
+	clone := &fileClone{Manager: m, source: source, target: target, minCopyCount: 1}
+	clone.change = func(inode *namespace.Inode) error {
+		inode.ModifyTime, inode.ChangeTime = clone.sourceInode.ModifyTime, clone.sourceInode.ChangeTime
+		return nil
+	}
+	err := clone.copyContent(ctx)
+	if err == nil {
+		err = m.awaitCloneRedundancy(ctx, target)
+	}
+	if errors.Is(err, recovery.ErrCloneFailed) {
+		return nfs4.ErrDelay
+	}
+	return toStatus(err, nfs4.ErrDelay)
+}
+
+// CopyFile implements nfsserver.Layouts. It returns NFS4ERR_XDEV if the client must copy the bytes instead.
+func (m *Manager) CopyFile(ctx context.Context, client clientstate.Key, source, target object.FileID, hook namespace.BatchHook, change func(target *namespace.Inode, size uint64) error) error {
+	clone := &fileClone{Manager: m, source: source, target: target, client: client, minCopyCount: recovery.MinimumMirrorCount, hook: hook}
+	clone.change = func(inode *namespace.Inode) error {
+		if err := change(inode, clone.sourceInode.Size); err != nil {
+			return err
+		}
+		return m.Namespace.ReserveQuotaGrowth(inode, clone.sourceInode.Size)
+	}
+	err := clone.copyContent(ctx)
+	if errors.Is(err, recovery.ErrCloneFailed) || errors.Is(err, recovery.ErrMustWait) {
+		return nfs4.ErrXDev
+	} else if err == nil {
+		m.awaitRecall(ctx, client, target)
+	}
+	return toStatus(err, nfs4.ErrDelay)
+}
+
+func (m *Manager) awaitCloneRedundancy(ctx context.Context, file object.FileID) error {
+	return m.UpdateFile(file, func(entry *filestate.Entry) error {
+		for {
+			err := m.retryUntilAvailable(ctx, entry, entry.File.CheckCloneRedundancy, nil)
+			if !errors.Is(err, recovery.ErrMustWait) || ctx.Err() != nil || !m.SleepUnlocked(entry, flushPollInterval) {
+				return err
+			}
+		}
+	})
+}
+
+// copyContent leaves the target empty if it fails.
+func (c *fileClone) copyContent(ctx context.Context) error {
+	if err := c.UpdateFile(c.source, func(entry *filestate.Entry) error { return c.awaitPlan(ctx, entry) }); err != nil {
+		return err
+	}
+	if err := c.changeEmptyTarget(ctx, func(entry *filestate.Entry) (err error) {
+		c.staged, err = entry.File.StageClone(c.plan)
+		return err
+	}); err != nil {
+		return err
+	}
+	defer c.notifyFile(c.target, func(entry *filestate.Entry) { entry.File.DropStagedObjects(c.staged) })
+	if err := c.Leader.WaitDurable(ctx); err != nil {
+		return err
+	}
+	if err := c.UpdateFile(c.source, func(entry *filestate.Entry) error { return c.cloneObjects(ctx, entry) }); err != nil {
+		return err
+	}
+	return c.changeEmptyTarget(ctx, c.publishContent)
+}
+
+// changeEmptyTarget runs change once the target has no writer.
+func (c *fileClone) changeEmptyTarget(ctx context.Context, change func(*filestate.Entry) error) error {
+	return c.UpdateFile(c.target, func(entry *filestate.Entry) error {
+		return c.awaitChange(ctx, entry, c.client, recovery.AttributeWaiter, func() error {
+			if inode, err := c.Namespace.GetInode(c.target); err != nil {
+				return err
+			} else if inode.Size > 0 {
+				return recovery.ErrCloneFailed
+			}
+			if err := layoutstate.AdmitAttributeChange(entry.File, c.client); err != nil {
+				return err
+			}
+			return change(entry)
+		})
+	})
+}
+
+func (c *fileClone) awaitPlan(ctx context.Context, source *filestate.Entry) error {
+	return c.retryUntilAvailable(ctx, source, func() (err error) {
+		if c.sourceInode, err = c.Namespace.GetInode(c.source); err == nil {
+			c.plan, err = source.File.PlanClone(c.sourceInode.Size)
+		}
+		return err
+	}, nil)
+}
+
+// cloneObjects keeps the source locked during its calls. No truncate, revocation or commit can thus come
+// between the size and the blocks, and the clone is a state that a power loss of the writer could leave.
+func (c *fileClone) cloneObjects(ctx context.Context, source *filestate.Entry) error {
+	if _, err := c.refreshInode(ctx, source, c.client); err != nil {
+		return err
+	}
+	if err := c.awaitPlan(ctx, source); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdTimeout+time.Duration(c.sourceInode.GetSpaceUsed()/clonedBytesPerSecond)*time.Second)
+	defer cancel()
+	c.fences = c.plan.ListFences(c.staged)
+	c.results = c.Registry.FenceUntilDone(ctx, c.fences)
+	return nil
+}
+
+func (c *fileClone) publishContent(target *filestate.Entry) error {
+	outcome, err := target.File.EvaluateClone(c.plan, c.fences, c.results, c.minCopyCount)
+	if err != nil {
+		return err
+	}
+	_, err = c.Files.UpdateInode(target, c.hook, func(inode *namespace.Inode) error {
+		if err := c.change(inode); err != nil {
+			return err
+		}
+		inode.CopySize(&c.sourceInode)
+		target.File.CompleteClone(outcome)
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,171 @@
+package recovery
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// A clone gives an empty file, the target, objects that share their blocks with the mirrors of another file:
+//
+//	source.PlanClone -> target.StageClone -> sync -> source.PlanClone -> fences -> target.CompleteClone
+//
+// It neither recalls nor fences the source's writer, so the new objects can differ in unsaved writes. CompleteClone
+// therefore makes one of them the verified content. The others count only if they are identical, and are otherwise
+// repaired like any mirror. Until then they are incomplete extra mirrors, so an interrupted clone leaves an empty file.
+
+// ErrCloneFailed means that too few servers have made identical clones. The target is still empty.
+var ErrCloneFailed = errors.New("too few data servers have cloned the file")
+
+// ClonePlan describes the source of a clone. It is valid only until that file next changes.
+type ClonePlan struct {
+	size uint64
+	// sources are the reachable mirrors that hold all saved data, the best first.
+	sources []Location
+	// verified is the content that each clone must have, or nil if that is unknown.
+	verified *object.Status
+	epoch    object.Epoch
+}
+
+// PlanClone returns the plan for a clone of the first size bytes of the file.
+func (t *mirrorTrust) PlanClone(size uint64) (ClonePlan, error) {
+	t.ObserveServers()
+	plan := ClonePlan{size: size, epoch: t.environment.AllocateEpoch()}
+	sources := slices.DeleteFunc(t.selectWitnessedMirrors(), (*Mirror).hasUnfencedState)
+	switch {
+	case len(t.Mirrors) == 0:
+		return plan, nil
+	case t.isDataLost():
+		return plan, ErrDataLost
+	case len(sources) == 0 || t.HasUndecidedWrites || t.IsSavedSizeUnknown(),
+		t.findMirror(func(mirror *Mirror) bool { return t.getServer(mirror).State == ServerConnecting }) != nil,
+		t.findMirror(func(mirror *Mirror) bool { return mirror.hasTruncate() && t.Evidence == 0 }) != nil:
+		return plan, ErrMustWait
+	}
+	if size > 0 {
+		plan.sources = t.locateAll(sources)
+	}
+	if !t.IsUnverified && t.Length <= size {
+		plan.verified = &object.Status{Length: t.Length, Digest: t.Digest}
+	}
+	return plan, nil
+}
+
+// StageClone records an object on each server of plan, and returns them. The file must be empty and have no intent.
+func (f *File) StageClone(plan ClonePlan) (staged []Location, _ error) {
+	if f.MayHaveUncommittedWrites() || f.HasUndecidedWrites || f.AwaitsCandidate() {
+		return nil, ErrMustWait
+	}
+	if f.Truncate(0, 0); len(f.Mirrors)+len(f.Extras) > 0 {
+		f.DropAllMirrors()
+	}
+	for _, source := range plan.sources {
+		f.Extras = append(f.Extras, f.makeMirror(source.Store, CoverageEmpty))
+		staged = append(staged, f.Locate(&f.Extras[len(f.Extras)-1]))
+	}
+	return staged, nil
+}
+
+// ListFences returns the calls that create the staged objects, whose record must be durable.
+func (p ClonePlan) ListFences(staged []Location) (fences []Fence) {
+	for _, source := range p.sources {
+		index := slices.IndexFunc(staged, func(target Location) bool { return target.Store == source.Store && target.Boot == source.Boot })
+		if index >= 0 {
+			fence := object.Fence{Object: staged[index].Object, Epoch: p.epoch, TruncateLength: p.size, IsComplete: true, CloneSource: source.Object}
+			fences = append(fences, Fence{Fence: fence, Store: source.Store, Boot: source.Boot})
+		}
+	}
+	return fences
+}
+
+// isClone reports whether result describes an object with all saved data of the source.
+func (p ClonePlan) isClone(result FenceResult) bool {
+	if result.Err != nil || result.Prefix != object.NewWholePrefix(p.epoch) || result.Status.Length < min(p.size, p.sources[0].MinimumLength) {
+		return false
+	}
+	return p.verified == nil || result.Status.DamagedBlockCount > 0 || result.Status.HasSameContent(*p.verified)
+}
+
+// CloneOutcome describes the new objects of a clone. It is valid only until the target next changes.
+type CloneOutcome struct {
+	// complete are those of clones that have content.
+	clones, complete []*Mirror
+	// content is nil if all clones are damaged. Each may then have the only copy of some block.
+	content *object.Status
+}
+
+// EvaluateClone returns ErrCloneFailed unless fences have made identical objects in minCopyCount failure domains.
+func (f *File) EvaluateClone(plan ClonePlan, fences []Fence, results []FenceResult, minCopyCount int) (outcome CloneOutcome, _ error) {
+	for index, fence := range fences {
+		// A write, a later clone or a restart of its server drops a staged object.
+		clone, status := f.findMirrorBySerial(fence.Object.Serial), results[index].Status
+		if clone == nil || !plan.isClone(results[index]) {
+			continue
+		}
+		if outcome.clones = append(outcome.clones, clone); outcome.content == nil && status.DamagedBlockCount == 0 {
+			outcome.content = &status
+		}
+		if outcome.content != nil && status.HasSameContent(*outcome.content) {
+			outcome.complete = append(outcome.complete, clone)
+		}
+	}
+	if outcome.content == nil {
+		outcome.complete = outcome.clones
+	}
+	if len(f.Mirrors) > 0 || len(plan.sources) > 0 && f.countDomains(outcome.complete) < minCopyCount {
+		return CloneOutcome{}, ErrCloneFailed
+	}
+	return outcome, nil
+}
+
+// CompleteClone makes the new objects the file's mirrors. The caller sets the size in the same batch.
+func (f *File) CompleteClone(outcome CloneOutcome) {
+	if f.invalidateReaders(); len(outcome.clones) == 0 {
+		return
+	}
+	f.Source = outcome.complete[0].Serial
+	for _, clone := range outcome.clones {
+		if clone.Coverage = CoverageLost; slices.Contains(outcome.complete, clone) {
+			clone.Coverage = CoverageFull
+		}
+		f.Mirrors = append(f.Mirrors, *clone)
+	}
+	f.Extras = slices.DeleteFunc(f.Extras, func(extra Mirror) bool { return extra.Coverage != CoverageEmpty })
+	f.LimitExtras(0)
+	f.markChanged()
+	if outcome.content == nil {
+		f.IsUnverified = true
+		f.addEvidence(EvidenceDamage, 0)
+		return
+	}
+	f.Length, f.Digest = outcome.content.Length, outcome.content.Digest
+	if len(f.Mirrors) != int(f.MirrorCount) {
+		f.addEvidence(EvidenceMirrorCount, 0)
+	} else if len(outcome.complete) < len(f.Mirrors) {
+		f.addEvidence(EvidenceClone, 0)
+	}
+}
+
+// DropStagedObjects deletes those of staged that have not become mirrors.
+func (f *File) DropStagedObjects(staged []Location) {
+	f.dropExtras(func(extra *Mirror) bool {
+		return slices.ContainsFunc(staged, func(location Location) bool { return location.Object.Serial == extra.Serial })
+	})
+}
+
+// CheckCloneRedundancy returns nil once the file survives the loss of a failure domain, and ErrMustWait while its repair can lead there.
+func (f *File) CheckCloneRedundancy() error {
+	f.ObserveServers()
+	switch {
+	case len(f.Mirrors) == 0 || f.countDomains(f.selectMirrors((*Mirror).IsComplete)) >= MinimumMirrorCount && !f.IsUnverified:
+		return nil
+	case f.hasDamagedSource():
+		return nil // No repair can improve it.
+	case len(f.selectWitnessedMirrors()) == 0:
+		return ErrCloneFailed
+	case f.round.stalledVersion != 0:
+		return f.explainShortage()
+	}
+	return ErrMustWait
+}
