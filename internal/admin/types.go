@@ -210,7 +210,9 @@ type DataServer struct {
 	Boot           object.BootID  `json:"boot_id,string"`
 	CapacityBytes  uint64         `json:"capacity_bytes"`
 	FreeBytes      uint64         `json:"free_bytes"`
-	ObjectCount    uint64         `json:"object_count"`
+	// LiveBytes counts the blocks that files refer to. A block that clones share counts once.
+	LiveBytes   uint64 `json:"live_bytes"`
+	ObjectCount uint64 `json:"object_count"`
 	// IsSlow is true while the disk syncs far slower than those of the other servers.
 	IsSlow bool `json:"slow"`
 	// IsFull is true while the server refuses writes for lack of space.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/testing/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -87,14 +87,15 @@ func TestCloneOfAnOpenFileHasOnlyItsSavedSize(t *testing.T) {
 
 func TestCloneWithOneMirrorLeavesTheTargetEmpty(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c := startCluster(t, clustertest.Options{DataServerCount: 3})
 	content := generateData(1, mebibyte)
 	c.saveFiles(contentByPath{"source": content})
 	c.WaitUntilVerified()
-	c.applyToNodes(c.KillNode, "ds0")
+	offline := c.listMirrorServers("source")[0]
+	c.applyToNodes(c.KillNode, offline)
 	require.ErrorIs(t, c.cloneFile(c.client, "source", "clone"), syscall.EXDEV)
-	c.startNodes("ds0")
+	c.startNodes(offline)
 	c.requireIntact(contentByPath{"source": content, "clone": nil})
 	c.saveFiles(contentByPath{"source": nil})
-	c.waitForLiveBytes(0, "ds0", "ds1")
+	c.waitForLiveBytes(0, "ds0", "ds1", "ds2")
 }

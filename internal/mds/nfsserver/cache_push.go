@@ -83,7 +83,7 @@ func (c *compound) planPush(arguments nfs4.Args) {
 		// This order misses no mount that completes its reclaim in between.
 		planned.isAwaited, planned.mayMissReceiver = true, c.mayMissReceiver(file)
 		planned.clients = c.opens.ListOtherPushReceivers(c.client, file)
-		planned.isResize = arguments.Opcode() == nfs4.OpSetAttr || arguments.Opcode() == nfs4.OpAllocate
+		planned.isResize = arguments.Opcode() == nfs4.OpSetAttr || arguments.Opcode() == nfs4.OpAllocate || arguments.Opcode() == nfs4.OpClone
 	}
 	if len(planned.clients) == 0 && !planned.mayMissReceiver {
 		return

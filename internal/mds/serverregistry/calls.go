@@ -69,7 +69,7 @@ func (s *server) sendFences() {
 		}
 		s.sendFenceBatch(batch)
 		for _, pending := range batch {
-			pending.done <- struct{}{}
+			pending.done <- pending
 		}
 	}
 }
