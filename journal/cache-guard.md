@@ -40,6 +40,11 @@ A raise that stops waiting for a lowering reply now fails the endangered fill.
 
 **A wrong guess.** A truncate first returned once its push was merely pending. At 300 ms of latency, `client/msync-during-truncated-page-drop-loses-store` got SIGBUS.
 
+## Preempted readers
+
+At a load average of 200, `client/follower-reads-cached-append-on-linux-6-1` once got wrong bytes. The run did not record them. No push can cause that, because each `read` asks the mount,
+so the likely cause is the known window in `filemap_read`. A raise now waits for the file's runnable readers if a page has had padding or a misplaced append.
+
 ## Untraced appends after `O_TRUNC`
 
 The WRITE of such an append equals that of `echo >` byte for byte, so one of the two must get an error when hosts race. Both now get `EINTR`, as without `O_TRUNC`.

@@ -33,6 +33,9 @@ func (fs *fileSystem) correctCopiedPages(ctx context.Context, open *openFile, co
 	if err != nil || len(content) == 0 {
 		return nil //nolint:nilerr // The append has been accepted, and the readers of those bytes get the error themselves.
 	}
+	// The store raises the size before it copies. Later readers wait in their GETATTR.
+	fs.connection.ReleaseReader()
+	n.readerThreads.awaitRunnableThreads()
 	n.pages.mutex.Lock()
 	n.pages.raiseMaxSize(copied.start + uint64(len(content)))
 	n.pages.mutex.Unlock()
@@ -48,6 +51,10 @@ func (fs *fileSystem) dropCopiedPages(n *node, copied, written, outdated byteRan
 	if end := copied.start + written.end - written.start; written.start < written.end {
 		// Until the pages are gone, a raise would expose an append that the file has at another offset.
 		defer n.pages.raiseMinSize(sizes, end)
+		if written.start != copied.start {
+			fs.connection.ReleaseReader()
+			defer n.readerThreads.awaitRunnableThreads()
+		}
 		if end > sizes.min {
 			outdated = outdated.extendTo(byteRange{sizes.min, end})
 		}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/cacheguard"
 )
@@ -26,6 +27,9 @@ func newOpenRange(start uint64) byteRange { return byteRange{start, math.MaxInt6
 // otherwise overwrite newer data. It relies only on the requests that the mount has served,
 // never on whether the kernel has applied a reply; see docs/page-cache.md.
 type pageContents struct {
+	// paddedFillCount counts the fills with padding since a raise last waited for their readers. It needs no mutex.
+	paddedFillCount atomic.Uint64
+
 	mutex sync.Mutex
 	sizes sizeBounds
 	// guarded is set by updateGuard. revocationCount counts the calls of revokeFile.
@@ -99,6 +103,7 @@ func (p *pageContents) beginFill(requested byteRange, remoteChange uint64) (minS
 	p.padding.removeRange(pages)
 	if p.sizes.min < pages.end {
 		p.padding.addRange(byteRange{max(p.sizes.min, pages.start), pages.end})
+		p.paddedFillCount.Add(1)
 	}
 	return p.sizes.min
 }
