@@ -45,6 +45,9 @@ A raise that stops waiting for a lowering reply now fails the endangered fill.
 At a load average of 200, `client/follower-reads-cached-append-on-linux-6-1` once got wrong bytes. The run did not record them. No push can cause that, because each `read` asks the mount,
 so the likely cause is the known window in `filemap_read`. A raise now waits for the file's runnable readers if a page has had padding or a misplaced append.
 
+On Linux 6.12, `client/truncate-overtakes-cached-write` then gave zeros to all three readers at once, in 1 of 2 runs. Reading the code showed two races that fit, and both are closed.
+A short fill could be accepted between the preparation of a lowering reply and its arrival. And a write took the page of an answered fill for its own locked page, and raised the size before its drop.
+
 ## Untraced appends after `O_TRUNC`
 
 The WRITE of such an append equals that of `echo >` byte for byte, so one of the two must get an error when hosts race. Both now get `EINTR`, as without `O_TRUNC`.

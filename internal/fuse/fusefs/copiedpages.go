@@ -51,9 +51,8 @@ func (fs *fileSystem) dropCopiedPages(n *node, copied, written, outdated byteRan
 	if end := copied.start + written.end - written.start; written.start < written.end {
 		// Until the pages are gone, a raise would expose an append that the file has at another offset.
 		defer n.pages.raiseMinSize(sizes, end)
-		if written.start != copied.start {
-			fs.connection.ReleaseReader()
-			defer n.readerThreads.awaitRunnableThreads()
+		if end > sizes.min || written.start != copied.start {
+			defer fs.awaitReadersOfPadding(n, n.pages.paddedFillCount.Load(), written.start != copied.start)
 		}
 		if end > sizes.min {
 			outdated = outdated.extendTo(byteRange{sizes.min, end})
@@ -88,6 +87,9 @@ func (fs *fileSystem) dropLastPage(n *node, page byteRange) error {
 		if n.pages.isFillingPage(page) {
 			continue
 		}
+		// The page of an answered fill seems missing until its reader has run.
+		fs.connection.ReleaseReader()
+		n.readerThreads.awaitRunnableThreads()
 		ctx, cancel := context.WithTimeout(context.Background(), inodeLockTimeout)
 		err := runUntilDone(ctx, func() error { return fs.pathCalls.CheckPageMissing(ctx, fs.getPrivatePath(n), page.start) })
 		cancel()

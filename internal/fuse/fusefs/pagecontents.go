@@ -62,8 +62,15 @@ type pageContents struct {
 	filledByDrop map[*byteRange]*byteRangeSet
 	// fills holds the ranges of the fills in progress, and unansweredFills those that have not reached awaitLoweringReplies.
 	fills, unansweredFills []byteRange
+	// endedFills holds the fills whose reply may not have been sent.
+	endedFills []endedFill
 	// mayResetSize means that an open with O_TRUNC has overlapped the present writers. It sets the kernel's size to 0 at some time after its reply.
 	mayResetSize bool
+}
+
+type endedFill struct {
+	byteRange
+	sent <-chan struct{}
 }
 
 func (p *pageContents) hasPages() bool {
@@ -109,11 +116,12 @@ func (p *pageContents) beginFill(requested byteRange, remoteChange uint64) (minS
 }
 
 // endFill follows a fill with count bytes, which is negative after an error.
-func (p *pageContents) endFill(requested byteRange, count int, minSizeAtBegin uint64) {
+func (p *pageContents) endFill(requested byteRange, count int, minSizeAtBegin uint64, sent <-chan struct{}) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	index := slices.Index(p.fills, requested)
 	p.fills = slices.Delete(p.fills, index, index+1)
+	p.endedFills = append(slices.DeleteFunc(p.endedFills, func(fill endedFill) bool { return isClosed(fill.sent) }), endedFill{requested, sent})
 	// The kernel takes the end of a short read as the size.
 	end := requested.start + uint64(count)
 	if count < 0 || end == requested.end {
@@ -143,11 +151,13 @@ func (p *pageContents) listPadding(r byteRange) []byteRange {
 
 func (p *pageContents) isFilling() bool { return p.isFillingPage(newOpenRange(0)) }
 
-// isFillingPage reports whether a fill in progress overlaps r.
+// isFillingPage reports whether a fill whose reply is not sent overlaps r.
 func (p *pageContents) isFillingPage(r byteRange) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.ContainsFunc(p.fills, func(fill byteRange) bool { return fill.start < r.end && r.start < fill.end })
+	overlaps := func(fill byteRange) bool { return fill.start < r.end && r.start < fill.end }
+	return slices.ContainsFunc(p.fills, overlaps) ||
+		slices.ContainsFunc(p.endedFills, func(fill endedFill) bool { return overlaps(fill.byteRange) && !isClosed(fill.sent) })
 }
 
 // beginDrop precedes the invalidation of the pages that r overlaps. Call endDrop after it.
