@@ -9,7 +9,7 @@ import (
 
 func fillFirstPage(pages *pageContents, count int) {
 	requested := byteRange{0, pageSize}
-	pages.endFill(requested, count, pages.beginFill(requested, 0))
+	pages.endFill(requested, count, pages.beginFill(requested, 0), nil)
 }
 
 // newPageData returns a page with storedCount bytes that are not zero.
