@@ -34,8 +34,7 @@ A Linux host's push has no size, and fetching it can wait for that host. After 2
 The announcement now lasts until every mount holds the inode's lock, and the hold until the version arrives or the session is lost. A timeout restarts the truncate.
 Two truncating hosts used to wait for each other, and both gave up. A SETATTR in progress now lends its lock, because its reply sets the size anyway.
 
-The zeros of `client/read-beside-cached-write-gives-zeros` reached from the truncated size to the end of that page, which is the first part of a split write.
-By that shape they were a real hole: the recall was deferred for only 1 s. That deferral is gone, and a first part that was cut is written again.
+A truncate between the parts of a split write left a hole, because the recall was deferred for only 1 s. That deferral is gone, and a first part that was cut is written again.
 A raise that stops waiting for a lowering reply now fails the endangered fill.
 
 **A wrong guess.** A truncate first returned once its push was merely pending. At 300 ms of latency, `client/msync-during-truncated-page-drop-loses-store` got SIGBUS.
@@ -45,8 +44,14 @@ A raise that stops waiting for a lowering reply now fails the endangered fill.
 At a load average of 200, `client/follower-reads-cached-append-on-linux-6-1` once got wrong bytes. The run did not record them. No push can cause that, because each `read` asks the mount,
 so the likely cause is the known window in `filemap_read`. A raise now waits for the file's runnable readers if a page has had padding or a misplaced append.
 
-On Linux 6.12, `client/truncate-overtakes-cached-write` then gave zeros to all three readers at once, in 1 of 2 runs. Reading the code showed two races that fit, and both are closed.
-A short fill could be accepted between the preparation of a lowering reply and its arrival. And a write took the page of an answered fill for its own locked page, and raised the size before its drop.
+## A write that arrived as zeros
+
+`client/truncate-overtakes-cached-write` still gave zeros to all three readers at once, in 3 of 4 runs on Linux 6.1 and 6.12. Reading the code showed two races of short fills.
+Both are closed, but both were wrong guesses: 3 of 15 runs on 7.3 failed afterwards. A trace showed that the WRITE itself carried zeros, which were then saved.
+A child's `stat` had lowered the size and slept for the last page. It zeroed that page after the next write had copied its data there.
+
+Beside a cached writer, only a SETATTR now lowers the size, because it holds the inode's lock until it has zeroed the page. If a deadlock needs the `stat` after all,
+the next SETATTR waits for it, and a WRITE that has only zeros in those bytes gets `EINTR`.
 
 ## Untraced appends after `O_TRUNC`
 

@@ -26,7 +26,7 @@ type loweringReply struct {
 // recordReply precedes a reply with the attributes of n.
 func (fs *fileSystem) recordReply(header *fuse.InHeader, n *node, size uint64) {
 	n.pages.mergeFinishedReplies()
-	if mustVoid := n.recordReportedSize(size, fs.pathCalls.IsChild(header.Pid), func() *watchedReply { return fs.watchReply(header) }); mustVoid {
+	if mustVoid := n.recordReportedSize(size, fs.pathCalls.IsChild(header.Pid), header.Opcode == setAttrOpcode, func() *watchedReply { return fs.watchReply(header) }); mustVoid {
 		if err := fs.voidReplies(n); err != nil {
 			fs.logger.Warn("the kernel can take an outdated size", "file", n.id, "error", err)
 		}

@@ -42,6 +42,8 @@ type pageContents struct {
 	notifiedRaises []*pendingRaise
 	// loweringReplies stay until a raise beyond their size has waited for them.
 	loweringReplies []*loweringReply
+	// unlockedReplies holds those of them that belong to a GETATTR, until takeUnlockedReplies finds them finished.
+	unlockedReplies []*loweringReply
 	// hasShortFill means that a fill has had padding since endWrite last dropped pages.
 	hasShortFill bool
 	// wasCached is false as long as the kernel has never had data of the file in a page.

@@ -84,7 +84,7 @@ func (n *node) observeSizeLocked() (sizes sizeBounds, isOpen bool) {
 
 // recordReportedSize precedes a reply with attributes. For an open file, observeSize has lowered the bounds.
 // Beside a reader, only a child may lower the size, because the mount can watch its thread.
-func (n *node) recordReportedSize(size uint64, isOfChild bool, watchReply func() *watchedReply) (mustVoid bool) {
+func (n *node) recordReportedSize(size uint64, isOfChild, isSetAttr bool, watchReply func() *watchedReply) (mustVoid bool) {
 	p, s := &n.pages, &n.pages.sizes
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -93,7 +93,10 @@ func (n *node) recordReportedSize(size uint64, isOfChild bool, watchReply func()
 	}
 	if n.readerCount.Load() > 0 && size < s.max {
 		if mustVoid = !isOfChild || size < max(s.min, s.announced) || p.exposesPage(size); !mustVoid {
-			p.loweringReplies = append(p.loweringReplies, &loweringReply{size: size, watchedReply: watchReply()})
+			reply := &loweringReply{size: size, watchedReply: watchReply()}
+			if p.loweringReplies = append(p.loweringReplies, reply); !isSetAttr && n.readWriterCount.Load() > 0 {
+				p.unlockedReplies = append(p.unlockedReplies, reply)
+			}
 		}
 	}
 	p.raiseMaxSize(size)

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -72,4 +73,28 @@ func (p *pageContents) awaitLoweringReplies(requested, filled byteRange) error {
 		return syscall.EINTR
 	}
 	return nil
+}
+
+// takeUnlockedReplies belongs to a request under the inode's lock. It returns the replies that can have zeroed a page since the previous call.
+func (p *pageContents) takeUnlockedReplies() []*loweringReply {
+	p.mutex.Lock()
+	replies := p.unlockedReplies
+	p.unlockedReplies = nil
+	p.mutex.Unlock()
+	for _, reply := range replies {
+		if reply.mayZeroPage() {
+			p.mutex.Lock()
+			p.unlockedReplies = append(p.unlockedReplies, reply)
+			p.mutex.Unlock()
+		}
+	}
+	return replies
+}
+
+// mayHaveZeroedWrite belongs to a cached WRITE. Its data waits for the mount in unlocked pages, where a reply to GETATTR can zero it.
+func (p *pageContents) mayHaveZeroedWrite(offset uint64, data []byte) bool {
+	return slices.ContainsFunc(p.takeUnlockedReplies(), func(reply *loweringReply) bool {
+		zeroed := byteRange{reply.size, byteRange{reply.size, reply.size}.expandToPages().end}.intersect(newByteRange(offset, len(data)))
+		return zeroed.start < zeroed.end && len(bytes.Trim(data[zeroed.start-offset:zeroed.end-offset], "\x00")) == 0
+	})
 }
