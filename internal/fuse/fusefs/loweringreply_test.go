@@ -22,7 +22,7 @@ func TestChildKeepsLoweredSizeUntilRaiseIsAnnounced(t *testing.T) {
 	n := newRegrownNode()
 	require.EqualValues(t, 8000, n.pages.sizes.getChildSize())
 
-	require.False(t, n.recordReportedSize(18, true, newUnsentReply))
+	require.False(t, n.recordReportedSize(18, true, false, newUnsentReply))
 	blocking := n.pages.tryAnnounceSize(n.pages.getSizes(), false)
 	require.Len(t, blocking, 1)
 	require.EqualValues(t, 18, n.pages.sizes.getChildSize())
@@ -35,7 +35,7 @@ func TestChildKeepsLoweredSizeUntilRaiseIsAnnounced(t *testing.T) {
 func TestReplyBelowAnnouncedSizeIsOutdated(t *testing.T) {
 	n := newRegrownNode()
 	require.Empty(t, n.pages.tryAnnounceSize(n.pages.getSizes(), false))
-	require.True(t, n.recordReportedSize(18, true, newUnsentReply))
+	require.True(t, n.recordReportedSize(18, true, false, newUnsentReply))
 }
 
 func TestMergedRepliesStillBlockRaise(t *testing.T) {
