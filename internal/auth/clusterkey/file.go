@@ -4,11 +4,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/secretfile"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
 
@@ -22,7 +22,6 @@ const (
 	previousPrefix = "previous:"
 	fileMode       = 0o600
 	maxFileSize    = 4096
-	byteOrderMark  = "\ufeff"
 )
 
 // Load reads a key file. It refuses a file that other users can access, and
@@ -36,24 +35,9 @@ func Load(path string) (Key, error) {
 }
 
 func readRing(path string) (*Ring, error) {
-	file, err := os.Open(path)
+	text, err := secretfile.Read("cluster key", path, maxFileSize)
 	if err != nil {
-		return nil, fmt.Errorf("load cluster key: %w", err)
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, fmt.Errorf("load cluster key: %w", err)
-	}
-	if info.IsDir() {
-		return nil, fmt.Errorf("cluster key %s is a directory, expected a file", path)
-	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return nil, fmt.Errorf("cluster key %s has mode %04o, which lets other users access it: run chmod 600 %s", path, mode, path)
-	}
-	text, err := io.ReadAll(io.LimitReader(file, maxFileSize))
-	if err != nil {
-		return nil, fmt.Errorf("load cluster key: %w", err)
+		return nil, err
 	}
 	ring, err := parseRing(string(text))
 	if err != nil {
@@ -64,7 +48,7 @@ func readRing(path string) (*Ring, error) {
 
 // parseRing decodes the text of a key file. Its errors never quote a secret.
 func parseRing(text string) (ring *Ring, err error) {
-	words := strings.Fields(strings.TrimPrefix(text, byteOrderMark))
+	words := strings.Fields(text)
 	if len(words) != 1 && len(words) != 2 {
 		return nil, fmt.Errorf("file holds %d words, expected one, or two during a rotation", len(words))
 	}

@@ -6,6 +6,7 @@
 // and payloads (xdr.Payload) move between the socket and the memory of the
 // application without a copy. Any other net.Conn works, with copies.
 // An *eventloop.Conn is a socket too, and its loop receives the small messages.
+// A *TLSConn (RFC 9289) is a socket if the transport beneath it is one.
 package rpc
 
 import (
@@ -128,9 +129,13 @@ func NewConn(transport net.Conn, config Config) *Conn {
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.isUnauthenticated.Store(config.Limiter != nil)
 	c.admission.changed.L = &c.mutex
-	socket := getSocket(transport)
+	socket := getSocket(UnwrapTLS(transport))
 	if socket != nil {
 		enableLinearTimeouts(socket)
+		if encrypted, isEncrypted := transport.(*TLSConn); isEncrypted {
+			encrypted.records.isOutputBuffered = true
+			c.reader.encrypted, c.writer.encrypted = encrypted, encrypted
+		}
 	}
 	c.reader.initialize(transport, socket)
 	c.writer.initialize(c, socket)

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -22,6 +23,7 @@ const (
 type reader struct {
 	transport net.Conn
 	socket    syscall.RawConn // nil if the transport is not a plain socket
+	encrypted *TLSConn        // nil unless socket carries TLS
 	unread    []byte          // aliases idle or burst
 	burst     *buffer
 	inMessage bool // the current message is incomplete
@@ -67,13 +69,13 @@ func (r *reader) fillFromSocket(descriptor uintptr) bool {
 		r.burst = allocateBuffer(burstBufferSize)
 	}
 	retained := copy(r.burst.data, r.unread)
-	count, errno := readSocket(descriptor, r.burst.data[retained:])
-	if errno == syscall.EAGAIN {
+	count, isReady, err := r.readInput(descriptor, r.burst.data[retained:])
+	if !isReady {
 		r.unread = r.burst.data[:retained]
 		r.releaseBurst()
 		return false
 	}
-	count, r.socketErr = convertReadResult(count, errno)
+	r.socketErr = err
 	r.unread = r.burst.data[:retained+count]
 	return true
 }
@@ -85,8 +87,20 @@ func (r *reader) releaseBurst() {
 	r.burst = nil
 }
 
+// readInput reads from the socket without a wait.
+func (r *reader) readInput(descriptor uintptr, destination []byte) (count int, isReady bool, err error) {
+	if r.encrypted != nil {
+		count, err = r.encrypted.readSocket(descriptor, destination)
+	} else {
+		count, err = convertReadResult(readSocket(descriptor, destination))
+	}
+	return count, err == nil || !errors.Is(err, syscall.EAGAIN), err
+}
+
 func convertReadResult(count int, errno syscall.Errno) (int, error) {
 	switch {
+	case errno == syscall.EAGAIN:
+		return 0, syscall.EAGAIN
 	case errno != 0:
 		return 0, os.NewSyscallError("read", errno)
 	case count == 0:
@@ -140,13 +154,11 @@ func (r *reader) readPayload(destination []byte) (consumed int, err error) {
 		if abandoned = r.payloadOwner == nil; abandoned {
 			return true
 		}
-		count, errno := readSocket(descriptor, destination[consumed:])
-		if errno == syscall.EAGAIN {
-			return false
+		count, isReady, readErr := r.readInput(descriptor, destination[consumed:])
+		if isReady {
+			consumed, err = consumed+count, readErr
 		}
-		count, err = convertReadResult(count, errno)
-		consumed += count
-		return true
+		return isReady
 	}
 	for consumed < len(destination) && !abandoned && err == nil {
 		missing := len(destination) - consumed

@@ -20,7 +20,7 @@ const emptyReplySize = messagePrefixSize + 4*4
 
 // receiveMessages runs until the connection has ended.
 func (c *Conn) receiveMessages() {
-	socket, hasLoop := c.transport.(*eventloop.Conn)
+	socket, hasLoop := UnwrapTLS(c.transport).(*eventloop.Conn)
 	var err error
 	for err == nil {
 		if hasLoop {

@@ -29,6 +29,9 @@ func (p *MemoryPool) isOverloaded() bool {
 // earlier if the receive buffer cannot hold them, or the transport is not a plain socket.
 func (c *Conn) awaitInput(length int) error {
 	missingLength := length - len(c.reader.unread)
+	if c.reader.encrypted != nil {
+		missingLength -= maxTLSBufferedSize
+	}
 	if c.reader.socket == nil || missingLength <= 0 {
 		return nil
 	}

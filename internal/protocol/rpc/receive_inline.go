@@ -36,7 +36,7 @@ func (c *Conn) readOnce(socket *eventloop.Conn) (hasInput bool, err error) {
 // ReadInline implements eventloop.InlineReader.
 func (i *inlineReader) ReadInline() (isDrained bool) {
 	c := (*Conn)(i)
-	hasInput, err := c.readOnce(c.transport.(*eventloop.Conn))
+	hasInput, err := c.readOnce(UnwrapTLS(c.transport).(*eventloop.Conn))
 	// A busy connection gets its own goroutine, and so neither delays the others nor is limited by them.
 	if len(c.reader.unread) == burstBufferSize {
 		return false

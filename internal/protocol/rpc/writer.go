@@ -39,6 +39,7 @@ type TryWriter interface {
 type writer struct {
 	conn      *Conn
 	socket    syscall.RawConn // nil if the transport is not a plain socket
+	encrypted *TLSConn        // nil unless socket carries TLS
 	tryWriter TryWriter       // nil if the transport is none
 
 	mutex    sync.Mutex
@@ -168,7 +169,7 @@ func (w *writer) writeSocket(descriptor uintptr) bool {
 			}
 		}
 	}
-	switch byteCount, errno := writeSocket(descriptor, segments); errno {
+	switch byteCount, errno := w.writeVectors(descriptor, segments); errno {
 	case 0:
 		w.conn.memory.output.endTransfer()
 		w.advanceBatch(byteCount)
@@ -179,6 +180,13 @@ func (w *writer) writeSocket(descriptor uintptr) bool {
 		w.socketErr = os.NewSyscallError("sendmsg", errno)
 	}
 	return true
+}
+
+func (w *writer) writeVectors(descriptor uintptr, vectors []syscall.Iovec) (int, syscall.Errno) {
+	if w.encrypted != nil {
+		return w.encrypted.writeSocket(descriptor, vectors)
+	}
+	return writeSocket(descriptor, vectors)
 }
 
 func (w *writer) advanceBatch(byteCount int) {
