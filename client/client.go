@@ -17,6 +17,7 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 	core, err := fsclient.Dial(ctx, addresses, fsclient.Options{
 		Name:              options.Name,
 		Credentials:       options.Credentials,
+		CertificateFile:   options.CertificateFile,
 		DialContext:       options.DialContext,
 		MaxUnsavedBytes:   options.MaxUnsavedBytes,
 		CachesDirectories: options.CachesDirectories,

@@ -51,6 +51,7 @@ func (n *nightlyFlags) runChecker(command *cobra.Command, global *globalFlags) (
 	}
 	switch {
 	case n.config.Faults == faultsExternal:
+		config.CertificatePath = global.getCertificatePath()
 		if config.MDSAddresses, err = global.getMDSAddresses(); err != nil {
 			return err
 		}

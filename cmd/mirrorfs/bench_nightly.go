@@ -138,6 +138,7 @@ func (n *nightlyFlags) runBenchmark(command *cobra.Command, global *globalFlags)
 	if err != nil {
 		return nil, err
 	}
+	n.config.Load.CertificatePath = global.certificatePath
 	if global.clusterDirectory != "" {
 		if n.config.Cluster, err = global.openRunningCluster(); err != nil {
 			return nil, err

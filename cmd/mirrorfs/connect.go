@@ -24,6 +24,7 @@ func (g *globalFlags) dialClient(ctx context.Context, options client.Options) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, g.connectTimeout)
 	defer cancel()
+	options.CertificateFile = g.getCertificatePath()
 	files, err := client.Dial(ctx, addresses, options)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
 		return nil, g.explainTimeout(addresses, err)

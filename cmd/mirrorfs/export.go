@@ -14,7 +14,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 )
 
-const exportUsage = "admit the clients in `NETWORK[,OPTION...]`; repeatable; options: ro, no-root-squash, insecure, linux-sync, path=/DIRECTORY"
+const exportUsage = "admit the clients in `NETWORK[,OPTION...]`; repeatable; options: ro, no-root-squash, insecure, linux-sync, tls, path=/DIRECTORY"
 
 // exportFlag is a repeatable flag that checks each rule as it is set, so that an error names its line.
 type exportFlag struct {
@@ -66,7 +66,7 @@ func newExportCommand(global *globalFlags) *cobra.Command {
 		Short: "Add or replace the export rule of a network",
 		Long: `Add or replace the export rule of a network. The cluster stores it, and it applies at once.
 
-The options are ro, no-root-squash, insecure, linux-sync and path=/DIRECTORY. With a path, that
+The options are ro, no-root-squash, insecure, linux-sync, tls and path=/DIRECTORY. With a path, that
 directory is the root for these hosts. Clients that lose a right also lose their locks.`,
 		Example: "  mirrorfs export add 192.0.2.7,path=/instruments/sequencer1",
 		Args:    cobra.ExactArgs(1),

@@ -25,6 +25,7 @@ type globalFlags struct {
 	mdsAddresses     []string
 	adminAddresses   []string
 	keyPath          string
+	certificatePath  string
 	connectTimeout   time.Duration
 }
 
@@ -35,6 +36,7 @@ func (g *globalFlags) register(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&g.mdsAddresses, "mds-address", nil, "NFS `HOST:PORT` of each metadata server member")
 	flags.StringSliceVar(&g.adminAddresses, "admin-address", nil, "operator API `HOST:PORT` of each metadata server member")
 	flags.StringVar(&g.keyPath, "key-file", "", "read the cluster key from `FILE`")
+	flags.StringVar(&g.certificatePath, "certificate-file", "", "access files over TLS, with the certificate that mirrorfs host add has written to `FILE`")
 	flags.DurationVar(&g.connectTimeout, "connect-timeout", 5*time.Second, "how long to retry an unreachable cluster")
 }
 
@@ -74,6 +76,17 @@ func (g *globalFlags) getMDSAddresses() ([]string, error) {
 		return nil, err
 	}
 	return cluster.MDSAddresses(), nil
+}
+
+// getCertificatePath returns --certificate-file, whose default is the certificate of a local cluster with TLS.
+func (g *globalFlags) getCertificatePath() string {
+	if g.certificatePath == "" {
+		// getMDSAddresses reports the error of a selected cluster.
+		if cluster, err := g.openLocalCluster(); err == nil {
+			return cluster.CertificatePath()
+		}
+	}
+	return g.certificatePath
 }
 
 var errMissingKeyFile = errors.New("--key-file is required; mirrorfs init creates the key of a new cluster")

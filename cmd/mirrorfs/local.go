@@ -24,6 +24,7 @@ func registerLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config
 	flags.Var((*byteSize)(&config.DataServerCapacityBytes), "capacity", "capacity of each data server (default that of the disk)")
 	flags.BoolVar(&config.HasSeparateHosts, "separate-hosts", false, "give each data server its own loopback IP address, so that a cluster with many clients uses forwarders")
 	flags.BoolVar(&config.DeclaresLinuxSync, "linux-sync", false, "declare that all Linux NFS mounts have the option sync, so that they use the data servers directly")
+	flags.BoolVar(&config.RequiresTLS, "tls", false, "require TLS of all clients; mounts and commands with --cluster use the certificate DIRECTORY/host.pem")
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve Go profiles from every server, on loopback")
 	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout, &config.ExtraMirrorTimeout)
 }
@@ -132,6 +133,9 @@ func printCluster(global *globalFlags, command *cobra.Command, cluster *localclu
 		summary.addRow("Metadata server:", strings.Join(cluster.MDSAddresses(), ", "))
 		summary.addRow("Data servers:", cluster.Config().DataServerCount)
 		summary.addRow("Export:", "loopback only, for you and root")
+		if path := cluster.CertificatePath(); path != "" {
+			summary.addRow("TLS certificate:", path)
+		}
 		for _, mount := range cluster.NodesOfKind(localcluster.KindMount) {
 			summary.addRow("Mount:", mount.Directory)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -107,7 +108,12 @@ func newExtractOrphansCommand(global *globalFlags) *cobra.Command {
 			if err := os.MkdirAll(directory, 0o700); err != nil {
 				return err
 			}
+			key, err := global.loadOperatorKey()
+			if err != nil {
+				return err
+			}
 			pool := mirrorio.NewPool(nil)
+			pool.SetTLSPolicy(mirrorio.TLSPolicy{GetConfig: hostcert.NewAuthority(key).GetClientConfig})
 			defer pool.Close()
 			failureCount := 0
 			count, offlineCount, err := visitOrphans(ctx, operator, arguments[1:], func(_ object.StoreID, page []admin.Orphan) error {

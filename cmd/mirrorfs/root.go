@@ -81,6 +81,7 @@ func newRootCommand() *cobra.Command {
 		newEvictCommand(global),
 		newAcceptUnsavedCommand(global),
 		newExportCommand(global),
+		newHostCommand(global),
 		newQuotaCommand(global),
 		newTrashCommand(global),
 		newRotateKeyCommand(global),

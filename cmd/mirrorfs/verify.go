@@ -36,6 +36,9 @@ The mirrors of a file that is being written or repaired may differ, so run mirro
 			defer operator.Close()
 			verifier := verify.New(files, operator)
 			defer verifier.Close()
+			if err := verifier.LoadCertificate(global.getCertificatePath()); err != nil {
+				return err
+			}
 			report := verifyReport{Problems: []verify.Problem{}}
 			report.Summary, err = verifier.CheckTree(command.Context(), toRemotePath(arguments[0]), func(problem verify.Problem) {
 				if !global.isJSON {

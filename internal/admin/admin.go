@@ -15,6 +15,7 @@ import (
 // waits for a copy, and a call may be repeated if its reply is lost.
 type Backend interface {
 	Exports
+	Hosts
 	Operations
 	StopChecks
 	Trash

@@ -59,6 +59,7 @@ func NewHandler(backend Backend) http.Handler {
 		return emptyReply{}, backend.EvictClient(ctx, string(r.ClientName))
 	})
 	registerExports(mux, backend)
+	registerHosts(mux, backend)
 	registerOperations(mux, backend)
 	registerStopChecks(mux, backend)
 	registerTrash(mux, backend)

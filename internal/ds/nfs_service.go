@@ -33,9 +33,12 @@ const (
 // authorization: AUTH_SYS identities are ignored.
 type nfsConnection struct {
 	*server
+	// transport is the socket, beneath any TLS.
 	transport net.Conn
-	serial    uint64
-	calls     *callSequence
+	// hostID is that of the client's certificate, or 0.
+	hostID uint32
+	serial uint64
+	calls  *callSequence
 }
 
 func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, permit *connlimit.Permit, serial uint64) {
@@ -45,6 +48,14 @@ func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, per
 	transport = eventloop.Adopt(transport)
 	permit.ReplaceConnection(transport)
 	connection := &nfsConnection{server: s, transport: transport, serial: serial, calls: new(callSequence)}
+	if rpc.StartsWithTLSProbe(ctx, transport) {
+		encrypted, err := rpc.AcceptTLS(ctx, transport, s.authority.NewServerConfig())
+		if err != nil {
+			s.config.Logger.Debug("NFS connection refused", "reason", err)
+			return
+		}
+		transport, connection.hostID = encrypted, s.authority.GetPeer(encrypted.GetState()).Serial.GetHostID()
+	}
 	err := rpc.NewConn(transport, rpc.Config{
 		Programs: []rpc.Program{{
 			Number: nfs3.Program, Version: nfs3.Version, Handler: connection.dispatchCall, InlineHandler: connection.tryWriteInline,
@@ -52,7 +63,7 @@ func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, per
 		MaxInFlightBytes: maxInFlightBytes,
 		Limiter:          permit,
 		MemoryPool:       s.requestMemory,
-		IsAuthentic:      s.hasSignedHandle,
+		IsAuthentic:      connection.hasSignedHandle,
 	}).Serve(ctx)
 	s.config.Logger.Debug("NFS connection ended", "client", transport.RemoteAddr(), "reason", err)
 }
@@ -303,25 +314,34 @@ func (s *server) getVerifier() (verifier nfs3.Verifier) {
 	return verifier
 }
 
+// checkSignature accepts the filehandles that are bound to the connection's host, and those that are bound to none.
+func (c *nfsConnection) checkSignature(encoded nfs3.FileHandle) (filehandle.Handle, error) {
+	handle, err := c.signer.Verify(filehandle.BindToHost(c.store.GetID(), c.hostID), encoded)
+	if err != nil && c.hostID != 0 {
+		return c.signer.Verify(c.store.GetID(), encoded)
+	}
+	return handle, err
+}
+
 // hasSignedHandle reports whether the arguments of a call start with a filehandle that has a valid signature.
-func (s *server) hasSignedHandle(argumentPrefix []byte) bool {
+func (c *nfsConnection) hasSignedHandle(argumentPrefix []byte) bool {
 	var encoded nfs3.FileHandle
 	encoded.CodeXDR(xdr.NewDecoder(argumentPrefix))
-	_, err := s.signer.Verify(s.store.GetID(), encoded)
+	_, err := c.checkSignature(encoded)
 	return err == nil
 }
 
 // verifyHandle accepts a filehandle of this run unless its access mode is refusedAccess.
 // Only a filehandle with a valid signature authenticates the connection of request.
-func (s *server) verifyHandle(request *rpc.Request, encoded nfs3.FileHandle, refusedAccess filehandle.Access) (filehandle.Handle, error) {
-	handle, err := s.signer.Verify(s.store.GetID(), encoded)
+func (c *nfsConnection) verifyHandle(request *rpc.Request, encoded nfs3.FileHandle, refusedAccess filehandle.Access) (filehandle.Handle, error) {
+	handle, err := c.checkSignature(encoded)
 	if err == nil {
 		request.Conn().MarkAuthenticated()
 	}
 	switch {
 	case errors.Is(err, filehandle.ErrMalformed):
 		return handle, nfs3.ErrBadHandle
-	case err != nil || !filehandle.MatchesRun(handle.Boot, s.boot, s.store.GetSequence()) || !s.admission.isAdmitted():
+	case err != nil || !filehandle.MatchesRun(handle.Boot, c.boot, c.store.GetSequence()) || !c.admission.isAdmitted():
 		// The filehandle of a wiped disk's former store has a wrong signature too.
 		return handle, nfs3.ErrStale
 	case handle.Access == refusedAccess:

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/mirrorcopy"
@@ -50,6 +51,7 @@ type server struct {
 	witness   witnessService
 	position  positionFile
 	signer    *filehandle.Signer
+	authority *hostcert.Authority
 	writes    *writeFilter
 	flushes   flushTable
 	truncates fencing.TruncateTable
@@ -135,6 +137,7 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 		admission: &admissionGate{boot: boot, state: state},
 		witness:   witnessService{store.GetID(), witnessstore.New(config.getFileSystem(), config.Directory, config.Logger)},
 		signer:    filehandle.NewSigner(config.Key),
+		authority: hostcert.NewAuthority(config.Key),
 		writes:    newWriteFilter(),
 		truncates: fencing.NewTruncateTable(truncateSlotCount),
 		throttle:  throttle.New(config.MinimumCopyBytesPerSecond),

@@ -57,7 +57,11 @@ func (n *node) serveForwarder(s *service, forwarder *tls.Conn, protocol string) 
 			return
 		}
 		defer permit.Release()
-		n.nfsPort.serveIfExported(s, connection, permit, func(access export.Access) {
+		client, isOpen := n.authenticateHost(s.ctx, connection)
+		if !isOpen {
+			return
+		}
+		n.nfsPort.serveIfExported(s, client, permit, func(access export.Access) {
 			if host := connlimit.GetHost(connection); protocol != proxy.ServerProtocol {
 				directHosts.addHost(host)
 			} else if !directHosts.hasHost(host) {
@@ -66,7 +70,7 @@ func (n *node) serveForwarder(s *service, forwarder *tls.Conn, protocol string) 
 				connection.Close()
 				return
 			}
-			s.serveNFS(connection, access, permit, protocol != proxy.GatewayProtocol)
+			s.serveNFS(client, access, permit, protocol != proxy.GatewayProtocol)
 		})
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 // GatewayConfig describes a gateway. Its fields have the meaning and the defaults of those in Config.
@@ -56,7 +57,9 @@ func RunGateway(ctx context.Context, config GatewayConfig) {
 func (g *gateway) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
 	if g.filter != nil {
 		isPrivileged, privilegeErr := proxy.IsClientPrivileged(connection)
-		if _, refusal := g.filter.FindAccess(connection.RemoteAddr(), isPrivileged); refusal != nil {
+		// After a probe, the leader accepts nothing but a handshake with a valid certificate.
+		client := export.Connection{Address: connection.RemoteAddr(), IsPrivileged: isPrivileged, IsEncrypted: rpc.StartsWithTLSProbe(ctx, connection)}
+		if _, refusal := g.filter.FindAccess(client); refusal != nil {
 			g.port.refuseClient(ctx, connection, permit, refusal, privilegeErr)
 			return
 		}

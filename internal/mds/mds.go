@@ -18,6 +18,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/operator"
@@ -116,8 +117,9 @@ func (c *Config) findMember(id uint64) (Member, bool) {
 
 // node is one running member.
 type node struct {
-	config Config
-	store  *metastore.Store
+	config    Config
+	store     *metastore.Store
+	authority *hostcert.Authority
 	// nfsPort also admits the connections that other servers forward.
 	nfsPort *nfsPort
 	// leaderless and leaderlessServer answer the operator while the election is blocked.
@@ -162,6 +164,7 @@ func Run(ctx context.Context, config Config) error {
 	// Connections wait for their commits, which may need witnesses or members that no longer answer.
 	defer context.AfterFunc(ctx, store.Stop)()
 	n := &node{config: config, store: store}
+	n.authority = hostcert.NewAuthority(config.Key)
 	n.nfsPort = newNFSPort(config.MaxHostConnectionCount, config.Logger)
 	n.nfsPort.dialLeader = proxy.NewStreamDialer(config.Key, proxy.MemberProtocol)
 	n.nfsPort.route = n.routeNFSConnection

@@ -44,7 +44,7 @@ func newOperatorServer(s *service) *operatorServer {
 		MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,
 		Members: s.config.describeMembers(), Store: s.store, Leader: s.leader, Registry: s.registry, Sessions: s.sessions, Namespace: s.namespace,
 		Files: s.files, Repairs: s.repairs, Layouts: s.layouts, GetLatencies: s.nfs.GetLatencies, Trash: s.trash,
-		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(), Exports: s.exports,
+		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(), Exports: s.exports, Key: s.config.Key,
 		Usage: &accounting.Sampler{Ledger: s.nfs.GetLedger(), TakeServerReports: s.registry.TakeUsageReports},
 	}
 	if s.config.History != nil {

@@ -64,19 +64,24 @@ func newNFSPort(maxHostConnectionCount int, logger *slog.Logger) *nfsPort {
 
 func (n *node) routeNFSConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
 	n.routeConnection(ctx, connection, permit, n.nfsPort.port, func(termCtx context.Context) {
+		client, isOpen := n.authenticateHost(termCtx, connection)
+		if !isOpen {
+			return
+		}
 		if s := n.awaitService(termCtx, connection); s != nil {
-			n.nfsPort.serveIfExported(s, connection, permit, func(access export.Access) {
+			n.nfsPort.serveIfExported(s, client, permit, func(access export.Access) {
 				n.nfsPort.directHosts.addHost(connlimit.GetHost(connection))
-				s.serveNFS(connection, access, permit, true)
+				s.serveNFS(client, access, permit, true)
 			})
 		}
 	})
 }
 
-// serveIfExported calls serve or refuses connection. A change of its export rule closes connection.
-func (p *nfsPort) serveIfExported(s *service, connection net.Conn, permit *connlimit.Permit, serve func(export.Access)) {
+// serveIfExported calls serve or refuses client. A change of its export rule or a revocation closes its connection.
+func (p *nfsPort) serveIfExported(s *service, client clientConnection, permit *connlimit.Permit, serve func(export.Access)) {
+	connection := client.transport
 	isPrivileged, privilegeErr := proxy.IsClientPrivileged(connection)
-	access, release, refusal := s.exports.AdmitConnection(connection, isPrivileged)
+	access, release, refusal := s.exports.AdmitConnection(connection, isPrivileged, client.certificate)
 	defer release()
 	if refusal == nil {
 		serve(access)
@@ -96,14 +101,14 @@ func (p *nfsPort) refuseClient(ctx context.Context, connection net.Conn, permit 
 	nfsserver.RefuseConnection(ctx, connection, permit, func() { p.logRefusal(connection, refusal.Error()) })
 }
 
-func (s *service) serveNFS(connection net.Conn, access export.Access, permit *connlimit.Permit, offersAdvice bool) {
-	switch {
+func (s *service) serveNFS(client clientConnection, access export.Access, permit *connlimit.Permit, offersAdvice bool) {
+	switch connection := client.transport; {
 	case !s.awaitConfirmation():
 		connection.Close()
 	case offersAdvice:
-		s.nfs.ServeConnection(s.ctx, connection, access, permit, s.advisor.NewProgram(connlimit.GetHost(connection)))
+		s.nfs.ServeConnection(s.ctx, connection, access, client.certificate, permit, s.advisor.NewProgram(connlimit.GetHost(connection)))
 	default:
-		s.nfs.ServeConnection(s.ctx, connection, access, permit)
+		s.nfs.ServeConnection(s.ctx, connection, access, client.certificate, permit)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/exporttable"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -86,6 +87,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	s.files = files
 	s.repairs = repair.New(ctx, repair.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Files: files, Logger: logger})
 	dataServers := mirrorio.NewPool(nil)
+	dataServers.SetTLSPolicy(mirrorio.TLSPolicy{GetConfig: hostcert.NewAuthority(config.Key).GetClientConfig, IsRequired: s.exports.HasTLSRule})
 	context.AfterFunc(ctx, dataServers.Close)
 	s.layouts = layout.New(ctx, layout.Config{
 		Leader: leader, Namespace: s.namespace, Sessions: s.sessions, Registry: s.registry, Files: files, Scheduler: s.repairs,
@@ -128,6 +130,7 @@ func (s *service) run() {
 		if s.registry.AwaitConfirmation(s.ctx); s.ctx.Err() == nil {
 			close(s.confirmed)
 			if s.awaitFiles() == nil {
+				tasks.Go(func() { s.exports.RevokeRefusedClients(s.operator.backend.NewRevoker()) })
 				s.nfs.Run(s.ctx)
 			}
 		}

@@ -3,11 +3,14 @@ package harness
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"net"
 	"os"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -61,8 +64,7 @@ func (c *ScriptedClient) Connect() {
 	t.Helper()
 	c.Disconnect()
 	ctx := NewContext(t)
-	conn, err := rpc.Dial(ctx, c.cluster.GetStatus().MDSAddress, rpc.Config{})
-	require.NoError(t, err)
+	conn := c.cluster.dialMDS(rpc.Config{})
 	c.conn = conn
 	var exchanged nfs4.ExchangeIDResult
 	require.NoError(t, sendCompound(ctx, conn, newOperation(&nfs4.ExchangeIDArgs{
@@ -78,6 +80,20 @@ func (c *ScriptedClient) Connect() {
 	}, &created)))
 	c.clientID, c.sessionID, c.sequenceID = exchanged.ClientID, created.SessionID, 0
 	go renewLease(t.Context(), conn, created.SessionID)
+}
+
+// dialMDS connects to the active member, over TLS if the cluster requires it.
+func (c *Cluster) dialMDS(config rpc.Config) *rpc.Conn {
+	c.t.Helper()
+	ctx := NewContext(c.t)
+	getTLSConfig, err := hostcert.LoadClientConfig(c.CertificatePath(), slog.Default())
+	require.NoError(c.t, err)
+	transport, err := new(net.Dialer).DialContext(ctx, "tcp", c.GetStatus().MDSAddress)
+	if err == nil && getTLSConfig != nil {
+		transport, err = rpc.StartTLS(ctx, transport, getTLSConfig(), nfs4.Program, nfs4.Version)
+	}
+	require.NoError(c.t, err)
+	return rpc.Start(transport, config)
 }
 
 // Disconnect closes the connection, as a crash of the client does.

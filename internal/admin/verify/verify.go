@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"sync"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -56,6 +58,16 @@ type Summary struct {
 // New returns a Verifier. files may be nil if CheckTree is not called.
 func New(files *client.Client, locator MirrorLocator) *Verifier {
 	return &Verifier{files: files, locator: locator, reader: mirrorio.NewPool(nil)}
+}
+
+// LoadCertificate makes the Verifier read over TLS with the host certificate at path, unless that is empty. It must precede the first check.
+func (v *Verifier) LoadCertificate(path string) error {
+	getConfig, err := hostcert.LoadClientConfig(path, slog.New(slog.DiscardHandler))
+	pool := mirrorio.NewPool(nil)
+	pool.SetTLSPolicy(mirrorio.TLSPolicy{GetConfig: getConfig})
+	v.reader.Close()
+	v.reader = pool
+	return err
 }
 
 // Close closes the connections to the data servers.

@@ -31,7 +31,7 @@ func TestLoadToleratesWindowsEditors(t *testing.T) {
 	key, path := saveNewKey(t)
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
-	edited := byteOrderMark + "\r\n" + strings.TrimSpace(string(text)) + "\r\n\r\n"
+	edited := "\ufeff\r\n" + strings.TrimSpace(string(text)) + "\r\n\r\n"
 	require.NoError(t, os.WriteFile(path, []byte(edited), 0o600))
 	loaded, err := Load(path)
 	require.NoError(t, err)

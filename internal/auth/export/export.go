@@ -12,6 +12,7 @@ import (
 var (
 	ErrUnlisted     = errors.New("no export rule admits the client")
 	ErrUnprivileged = errors.New("the client has no privileged port, and its export rule lacks the option insecure")
+	ErrUnencrypted  = errors.New("the client has no host certificate, and its export rule has the option tls")
 )
 
 // Access is what a rule grants. The zero value is read-write with root squash.
@@ -42,6 +43,17 @@ type Rule struct {
 	// IsInsecure admits connections that an ordinary user of the client may have
 	// opened. Such a user can state any user ID.
 	IsInsecure bool
+	// RequiresTLS admits only connections with a host certificate.
+	RequiresTLS bool
+}
+
+// Connection describes how a client has connected.
+type Connection struct {
+	Address net.Addr
+	// IsPrivileged means that no ordinary user can have opened the connection.
+	IsPrivileged bool
+	// IsEncrypted means that it uses mutual TLS.
+	IsEncrypted bool
 }
 
 // Rules holds at most one Rule for each network. A client that matches none is refused.
@@ -69,18 +81,23 @@ func (r Rules) FindForHost(host netip.Addr) *Rule {
 	return r.Find(netip.PrefixFrom(host, host.BitLen()))
 }
 
-// FindAccess applies the rule of client. isPrivileged means that no ordinary user can have opened the connection.
-func (r Rules) FindAccess(client net.Addr, isPrivileged bool) (Access, error) {
-	tcpAddress, isTCP := client.(*net.TCPAddr)
+// FindAccess applies the rule of client.
+func (r Rules) FindAccess(client Connection) (Access, error) {
+	tcpAddress, isTCP := client.Address.(*net.TCPAddr)
 	if !isTCP {
 		return Access{}, ErrUnlisted
 	}
 	switch rule := r.FindForHost(tcpAddress.AddrPort().Addr()); {
 	case rule == nil:
 		return Access{}, ErrUnlisted
-	case !isPrivileged && !rule.IsInsecure:
+	case !client.IsPrivileged && !rule.IsInsecure:
 		return Access{}, ErrUnprivileged
+	case rule.RequiresTLS && !client.IsEncrypted:
+		return Access{}, ErrUnencrypted
 	default:
-		return rule.Access, nil
+		access := rule.Access
+		// Linux sends clear text to data servers, even for a mount with TLS, so such a host must be relayed.
+		access.DeclaresLinuxSync = access.DeclaresLinuxSync && !client.IsEncrypted
+		return access, nil
 	}
 }

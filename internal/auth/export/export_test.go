@@ -10,7 +10,7 @@ import (
 )
 
 func findAccess(rules Rules, address string) *Access {
-	if access, err := rules.FindAccess(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)), true); err == nil {
+	if access, err := rules.FindAccess(Connection{Address: net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)), IsPrivileged: true}); err == nil {
 		return &access
 	}
 	return nil
@@ -35,9 +35,9 @@ func TestLongestPrefixDecides(t *testing.T) {
 func TestOnlyInsecureRuleAdmitsUnprivilegedClient(t *testing.T) {
 	rules, err := ParseRules([]string{"10.0.0.0/8,insecure", "10.1.0.0/16"})
 	require.NoError(t, err)
-	_, err = rules.FindAccess(&net.TCPAddr{IP: net.IPv4(10, 1, 0, 1)}, false)
+	_, err = rules.FindAccess(Connection{Address: &net.TCPAddr{IP: net.IPv4(10, 1, 0, 1)}})
 	require.ErrorIs(t, err, ErrUnprivileged)
-	_, err = rules.FindAccess(&net.TCPAddr{IP: net.IPv4(10, 2, 0, 1)}, false)
+	_, err = rules.FindAccess(Connection{Address: &net.TCPAddr{IP: net.IPv4(10, 2, 0, 1)}})
 	require.NoError(t, err)
 }
 

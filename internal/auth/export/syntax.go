@@ -63,7 +63,7 @@ type booleanOption struct {
 }
 
 func (r *Rule) listBooleanOptions() []booleanOption {
-	return []booleanOption{{"ro", &r.IsReadOnly}, {"no-root-squash", &r.TrustsRoot}, {"insecure", &r.IsInsecure}, {"linux-sync", &r.DeclaresLinuxSync}}
+	return []booleanOption{{"ro", &r.IsReadOnly}, {"no-root-squash", &r.TrustsRoot}, {"insecure", &r.IsInsecure}, {"linux-sync", &r.DeclaresLinuxSync}, {"tls", &r.RequiresTLS}}
 }
 
 func (r *Rule) parseOptions(texts []string) error {
@@ -79,7 +79,7 @@ func (r *Rule) parseOptions(texts []string) error {
 		// The underscores are the spelling of exports(5).
 		index := slices.IndexFunc(options, func(option booleanOption) bool { return option.name == strings.ReplaceAll(text, "_", "-") })
 		if index < 0 {
-			return fmt.Errorf("option %q, expected rw, ro, no-root-squash, insecure, linux-sync or path=/DIRECTORY", text)
+			return fmt.Errorf("option %q, expected rw, ro, no-root-squash, insecure, linux-sync, tls or path=/DIRECTORY", text)
 		}
 		*options[index].isSet = true
 	}

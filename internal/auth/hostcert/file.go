@@ -105,3 +105,14 @@ func (f *File) GetClientConfig() *tls.Config {
 	f.hasWarned = err != nil
 	return f.config
 }
+
+// LoadClientConfig returns File.GetClientConfig for the file at path, or nil if path is empty.
+func LoadClientConfig(path string, logger *slog.Logger) (getConfig func() *tls.Config, err error) {
+	if path != "" {
+		var file *File
+		if file, err = LoadFile(path, logger); err == nil {
+			getConfig = file.GetClientConfig
+		}
+	}
+	return getConfig, err
+}

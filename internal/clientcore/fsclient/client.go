@@ -2,6 +2,7 @@ package fsclient
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/privilege"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
@@ -51,7 +53,8 @@ type Client struct {
 }
 
 // ErrNotAdmitted is the error of Dial if the export rules refuse the connection.
-var ErrNotAdmitted = errors.New("no export rule admits this host and user: the host needs a rule, and " +
+var ErrNotAdmitted = errors.New("no export rule admits this host and user: the host needs a rule, " +
+	"the option tls needs a certificate file, a certificate must be valid in mirrorfs host list, and " +
 	"a process that cannot bind a port below 1024 needs root, a mount, or the export option insecure")
 
 // Dial connects to the metadata servers at addresses (host:port). It retries until
@@ -61,6 +64,10 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		return nil, fmt.Errorf("dial mirrorfs: addresses is empty: %w", fs.ErrInvalid)
 	}
 	options.setDefaults()
+	getTLSConfig, err := hostcert.LoadClientConfig(options.CertificateFile, options.Logger)
+	if err != nil {
+		return nil, err
+	}
 	dialMetadataServer := options.DialContext
 	if dialMetadataServer == nil {
 		dialMetadataServer = privilege.DialContext
@@ -83,6 +90,8 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		State:       stateHolder{c},
 		Logger:      options.Logger,
 	}
+	config.GetTLSConfig = getTLSConfig
+	c.dataServers.SetTLSPolicy(mirrorio.TLSPolicy{GetConfig: getTLSConfig})
 	config.NotifyLock = c.notifyLock
 	config.HandlePushes = c.handlePushes
 	config.HasUnsavedWrites = c.unsavedMemory.IsInUse
@@ -101,6 +110,8 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		c.Abort()
 		if errors.Is(err, rpc.ErrAuthTooWeak) {
 			err = fmt.Errorf("%w: %w", ErrNotAdmitted, err)
+		} else if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+			err = fmt.Errorf("host certificate %s belongs to another cluster or to a retired cluster key: %w", options.CertificateFile, err)
 		}
 		return nil, fmt.Errorf("dial mirrorfs at %v: %w", addresses, err)
 	}

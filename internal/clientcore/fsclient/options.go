@@ -25,6 +25,9 @@ type Options struct {
 	// Credentials apply to calls without WithCredentials. The default is the
 	// identity of the process.
 	Credentials *Credentials
+	// CertificateFile is the path of a file from mirrorfs host add. With it, every
+	// connection uses mutual TLS. Each new connection reads the file again.
+	CertificateFile string
 	// DialContext opens the connections to metadata and data servers. The default
 	// reaches a metadata server from a privileged port if the process may bind one.
 	// Another host admits any other port only with the export option insecure.

@@ -56,9 +56,10 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 
 // Pool holds the connections to the data servers in use. It is safe for concurrent use.
 type Pool struct {
-	dial     DialFunc
-	lifetime context.Context
-	cancel   context.CancelFunc
+	dial      DialFunc
+	tlsPolicy TLSPolicy
+	lifetime  context.Context
+	cancel    context.CancelFunc
 
 	mutex           sync.RWMutex
 	connectionByKey map[connectionKey]*connection
@@ -74,8 +75,9 @@ type Pool struct {
 // reading a connection at its memory limit. So it uses the bypass while the main connection has a
 // large call. A client that never mixes the two kinds opens no bypass.
 type connectionKey struct {
-	address  string
-	isBypass bool
+	address     string
+	isBypass    bool
+	isEncrypted bool
 }
 
 type connection struct {
@@ -141,7 +143,7 @@ func (p *Pool) findConnection(address string) *connection {
 func (p *Pool) selectConnection(address string, byteCount int) (key connectionKey, c *connection) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	key.address = address
+	key.address, key.isEncrypted = address, p.tlsPolicy.isEncrypted()
 	c = p.connectionByKey[key]
 	if c != nil && byteCount <= maxSmallCallSize && c.largeCallCount.Load() > 0 {
 		key.isBypass = true
@@ -186,7 +188,7 @@ func (p *Pool) connect(key connectionKey, c *connection, wasSilent bool) {
 	transport, err := p.dial(ctx, "tcp", address)
 	if err == nil {
 		limitLossRecovery(transport)
-		if conn = rpc.Start(transport, rpc.Config{}); wasSilent {
+		if conn, err = p.startRPC(ctx, key, transport); err == nil && wasSilent {
 			err = conn.Call(ctx, nullCall)
 		}
 	}

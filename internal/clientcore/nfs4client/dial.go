@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
@@ -152,6 +153,9 @@ func (c *connector) dial(ctx context.Context, target endpoint, connectTimeout, r
 	}
 	replyCtx, cancelReply := context.WithTimeout(ctx, replyTimeout)
 	defer cancelReply()
+	if transport, err = c.startTLS(replyCtx, transport, target); err != nil {
+		return nil, err
+	}
 	callbacks := rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.session.serveCallback}
 	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), endpoint: target}
 	if err := c.probeConnection(replyCtx, dialed); err != nil {
@@ -159,4 +163,17 @@ func (c *connector) dial(ctx context.Context, target endpoint, connectTimeout, r
 		return nil, fmt.Errorf("first call to %s: %w", target.address, err)
 	}
 	return dialed, nil
+}
+
+// startTLS returns transport itself if the session has no certificate.
+func (c *connector) startTLS(ctx context.Context, transport net.Conn, target endpoint) (net.Conn, error) {
+	switch getConfig := c.session.config.GetTLSConfig; {
+	case getConfig == nil:
+		return transport, nil
+	case target.isForwarder:
+		// The program of the first call tells a data server to forward the connection.
+		return rpc.StartTLS(ctx, transport, getConfig(), route.Program, route.Version)
+	default:
+		return rpc.StartTLS(ctx, transport, getConfig(), nfs4.Program, nfs4.Version)
+	}
 }

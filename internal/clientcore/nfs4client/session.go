@@ -5,6 +5,7 @@ package nfs4client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,7 +26,7 @@ const maxRenewalInterval = 5 * time.Second
 // ErrClosed is the result of requests that Close interrupted, and of later ones.
 var ErrClosed = errors.New("session is closed")
 
-// Config configures a Session. Only InvalidateCache, HandlePushes, ExtendBatch, NotifyLock and HasUnsavedWrites are optional.
+// Config configures a Session. Only GetTLSConfig, InvalidateCache, HandlePushes, ExtendBatch, NotifyLock and HasUnsavedWrites are optional.
 type Config struct {
 	// Addresses are the members of one metadata server, as host:port.
 	Addresses   []string
@@ -34,6 +35,8 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	State       StateHolder
 	Logger      *slog.Logger
+	// GetTLSConfig makes every connection use TLS.
+	GetTLSConfig func() *tls.Config
 	// InvalidateCache applies invalidations, and returns the position to acknowledge.
 	InvalidateCache func(coherence.Invalidations) coherence.Position
 	// HandlePushes applies new versions of open files. It may block.
@@ -151,7 +154,11 @@ func (s *Session) getTimeSinceRenewal() time.Duration {
 
 // isRefusal reports whether only the operator can end the failure err.
 func isRefusal(err error) bool {
-	return errors.Is(err, rpc.ErrAuthTooWeak) || errors.Is(err, errOlderServer) || errors.Is(err, errNoRoot)
+	return isAccessRefusal(err) || errors.Is(err, errOlderServer) || errors.Is(err, errNoRoot)
+}
+
+func isAccessRefusal(err error) bool {
+	return errors.Is(err, rpc.ErrAuthTooWeak) || errors.Is(err, rpc.ErrTLSRefused)
 }
 
 func (s *Session) recordFailure(err error) {
@@ -163,8 +170,8 @@ func (s *Session) recordFailure(err error) {
 	}
 	if s.lastErr = err; isRefusal(err) {
 		s.abortStart()
-		if s.current.Load() != nil && errors.Is(err, rpc.ErrAuthTooWeak) {
-			s.config.Logger.Warn("an export rule refuses this client; requests wait until a member admits it", "error", err)
+		if s.current.Load() != nil && isAccessRefusal(err) {
+			s.config.Logger.Warn("an export rule refuses this client, or its certificate is not valid; requests wait until a member admits it", "error", err)
 		}
 	}
 }

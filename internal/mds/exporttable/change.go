@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
@@ -26,12 +27,16 @@ func (c Change) removesRight() bool {
 	return c.Before != nil && (c.After == nil || !c.After.Includes(c.Before.Access))
 }
 
-// removesReader is also true if only the unprivileged clients are refused. Their leases then expire.
+func (c Change) addsTLS() bool {
+	return c.Before != nil && c.After != nil && c.After.RequiresTLS && !c.Before.RequiresTLS
+}
+
+// removesReader is also true if only the unencrypted clients are refused, or the unprivileged ones, whose leases then expire.
 func (c Change) removesReader() bool {
 	if c.Before == nil || c.After == nil {
 		return c.Before != nil
 	}
-	return !c.After.IncludesReads(c.Before.Access) || c.Before.IsInsecure && !c.After.IsInsecure
+	return !c.After.IncludesReads(c.Before.Access) || c.Before.IsInsecure && !c.After.IsInsecure || c.addsTLS()
 }
 
 // AddRule stores rule in place of any other for its network, and applies it.
@@ -80,10 +85,10 @@ func (t *Table) commitChange(network netip.Prefix, replacement *override, revoke
 		return Change{}, err
 	}
 	// The connections end first, so that no client obtains state or a handle under the old rules after the revocations.
-	t.replaceRules(newRules)
-	change.RevokedClientCount = revoker.RevokeHosts(func(host netip.Addr) bool {
-		return network.Contains(host.Unmap().WithZone("")) &&
-			Change{Before: oldRules.FindForHost(host), After: newRules.FindForHost(host)}.removesRight()
+	t.updateVerdicts(func() { t.setRules(newRules) })
+	change.RevokedClientCount = revoker.RevokeHosts(func(host netip.Addr, certificate hostcert.Serial) bool {
+		effect := Change{Before: oldRules.FindForHost(host), After: newRules.FindForHost(host)}
+		return network.Contains(host.Unmap().WithZone("")) && (effect.removesRight() || effect.addsTLS() && certificate == hostcert.NoCertificate)
 	})
 	if change.removesReader() {
 		revoker.ExpireReadHandles()
@@ -95,12 +100,13 @@ func (t *Table) commitChange(network netip.Prefix, replacement *override, revoke
 	return change, nil
 }
 
-func (t *Table) replaceRules(rules export.Rules) {
+// updateVerdicts calls applyChange, and closes the connections whose verdict has changed. It requires changeMutex.
+func (t *Table) updateVerdicts(applyChange func()) {
 	t.mutex.Lock()
-	t.rules = rules
+	applyChange()
 	t.mutex.Unlock()
 	for key := range t.connections.Range {
-		if c := key.(*connection); c.applyRules(rules) != c.verdict {
+		if c := key.(*connection); t.computeVerdict(c) != c.verdict {
 			c.Close()
 		}
 	}

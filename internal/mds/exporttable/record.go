@@ -31,6 +31,9 @@ func computeRulesDigest(rules export.Rules) [sha256.Size]byte {
 	var descriptions []string
 	for _, rule := range rules {
 		descriptions = append(descriptions, fmt.Sprintf("{%s {%t %t} %t%s}", rule.Network, rule.IsReadOnly, rule.TrustsRoot, rule.IsInsecure, rule.Path))
+		if rule.RequiresTLS {
+			descriptions[len(descriptions)-1] += "tls"
+		}
 	}
 	slices.Sort(descriptions)
 	return sha256.Sum256(fmt.Append(nil, descriptions))

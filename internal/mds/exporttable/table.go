@@ -1,4 +1,4 @@
-// Package exporttable holds the export rules of a leadership term, and applies their changes to connected clients.
+// Package exporttable holds the export rules and host certificates of a leadership term, and applies their changes to connected clients.
 //
 // The rules are those of the leader's configuration, overlaid with the additions and removals that
 // the operator has stored in the cluster. A stored change always wins, so a failover to a member
@@ -12,8 +12,10 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -25,10 +27,15 @@ var (
 	ErrFull   = fmt.Errorf("the cluster stores its limit of %d export rules", export.MaxRuleCount)
 )
 
+// ClientFilter selects clients by their address and their latest certificate.
+type ClientFilter = func(host netip.Addr, certificate hostcert.Serial) bool
+
 // Revoker ends what clients have obtained under earlier rules.
 type Revoker struct {
 	// RevokeHosts releases all state of the clients at the matching hosts, and returns their count.
-	RevokeHosts func(matches func(netip.Addr) bool) int
+	RevokeHosts func(matches ClientFilter) int
+	// HasClient reports whether RevokeHosts would find a client.
+	HasClient func(matches ClientFilter) bool
 	// ExpireReadHandles makes the data servers, which do not know the rules, refuse all earlier read handles.
 	ExpireReadHandles func()
 }
@@ -45,10 +52,12 @@ type Table struct {
 	overrideByNetwork map[netip.Prefix]override
 	record            exportsRecord
 
-	// mutex is never held during a wait. A change of rules needs both mutexes.
-	mutex       sync.RWMutex
-	rules       export.Rules
-	connections sync.Map // of *connection
+	// mutex is never held during a wait. A change of rules or certificates needs both mutexes.
+	mutex               sync.RWMutex
+	rules               export.Rules
+	certificateBySerial map[hostcert.Serial]Certificate
+	hasTLSRule          atomic.Bool
+	connections         sync.Map // of *connection
 }
 
 // verdict is the result of export.Rules.FindAccess.
@@ -60,13 +69,27 @@ type verdict struct {
 type connection struct {
 	net.Conn
 	isPrivileged bool
+	certificate  hostcert.Serial
 	verdict      verdict
 }
 
-func (c *connection) applyRules(rules export.Rules) (result verdict) {
-	result.access, result.refusal = rules.FindAccess(c.RemoteAddr(), c.isPrivileged)
+// computeVerdict requires one of the mutexes.
+func (t *Table) computeVerdict(c *connection) (result verdict) {
+	if result.refusal = t.checkCertificate(c.certificate); result.refusal == nil {
+		result.access, result.refusal = t.rules.FindAccess(export.Connection{
+			Address: c.RemoteAddr(), IsPrivileged: c.isPrivileged, IsEncrypted: c.certificate != hostcert.NoCertificate,
+		})
+	}
 	return result
 }
+
+func (t *Table) setRules(rules export.Rules) {
+	t.rules = rules
+	t.hasTLSRule.Store(slices.ContainsFunc(rules, func(rule export.Rule) bool { return rule.RequiresTLS }))
+}
+
+// HasTLSRule reports whether any rule has the option tls.
+func (t *Table) HasTLSRule() bool { return t.hasTLSRule.Load() }
 
 // Load reads the stored rules. Data servers must refuse the read handles below changeEpoch, because a client
 // that has lost its access would otherwise continue to read. A nil configured selects export.GetDefaultRules.
@@ -74,7 +97,10 @@ func Load(leader *metastore.Leader, configured export.Rules) (t *Table, changeEp
 	if configured == nil {
 		configured = export.GetDefaultRules()
 	}
-	t = &Table{leader: leader, configured: configured, overrideByNetwork: map[netip.Prefix]override{}}
+	t = &Table{leader: leader, configured: configured, overrideByNetwork: map[netip.Prefix]override{}, certificateBySerial: map[hostcert.Serial]Certificate{}}
+	if err := t.loadCertificates(); err != nil {
+		return nil, 0, fmt.Errorf("load the host certificates: %w", err)
+	}
 	err = records.ScanValues(leader, records.MakeKey(records.PrefixExportRule), func(_ []byte, stored *override) {
 		t.overrideByNetwork[stored.rule.Network] = *stored
 	})
@@ -84,7 +110,7 @@ func Load(leader *metastore.Leader, configured export.Rules) (t *Table, changeEp
 	if err != nil {
 		return nil, 0, fmt.Errorf("load the export rules: %w", err)
 	}
-	t.rules = t.computeRules()
+	t.setRules(t.computeRules())
 	if digest := computeRulesDigest(t.rules); digest != t.record.digest {
 		t.record = exportsRecord{digest: digest, changeEpoch: object.Epoch(leader.AllocateID())}
 		var batch metastore.Batch
@@ -94,13 +120,13 @@ func Load(leader *metastore.Leader, configured export.Rules) (t *Table, changeEp
 	return t, t.record.changeEpoch, nil
 }
 
-// AdmitConnection returns the result of export.Rules.FindAccess. Until the caller calls release, also after a
+// AdmitConnection checks certificate, and returns the result of export.Rules.FindAccess. Until the caller calls release, also after a
 // refusal, a change of that result closes transport. Its client then reconnects, and keeps its session.
-func (t *Table) AdmitConnection(transport net.Conn, isPrivileged bool) (access export.Access, release func(), refusal error) {
+func (t *Table) AdmitConnection(transport net.Conn, isPrivileged bool, certificate hostcert.Serial) (access export.Access, release func(), refusal error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	c := &connection{Conn: transport, isPrivileged: isPrivileged}
-	c.verdict = c.applyRules(t.rules)
+	c := &connection{Conn: transport, isPrivileged: isPrivileged, certificate: certificate}
+	c.verdict = t.computeVerdict(c)
 	t.connections.Store(c, nil)
 	return c.verdict.access, func() { t.connections.Delete(c) }, c.verdict.refusal
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -46,8 +47,8 @@ func (c *observedClient) Close() error {
 // applyCommand takes "add RULE" or "remove NETWORK".
 func (c *observedClient) applyCommand(table *Table, command string) error {
 	revoker := Revoker{
-		RevokeHosts: func(matches func(netip.Addr) bool) int {
-			c.isRevoked = matches(netip.MustParseAddr("::ffff:10.1.0.1"))
+		RevokeHosts: func(matches ClientFilter) int {
+			c.isRevoked = matches(netip.MustParseAddr("::ffff:10.1.0.1"), hostcert.NoCertificate)
 			return 0
 		},
 		ExpireReadHandles: func() { c.areHandlesExpired = true },
@@ -79,6 +80,7 @@ func TestChangeRevokesOnlyWhatItForbids(t *testing.T) {
 		{"10.0.0.0/8 10.1.0.1", "remove 10.0.0.0/8", effects{areHandlesExpired: true}},
 		{"10.0.0.0/8 10.1.0.1", "remove 10.1.0.1", effects{}},
 		{"10.0.0.0/8", "remove 10.0.0.0/8", all},
+		{"10.0.0.0/8", "add 10.1.0.1,tls", all},
 		{"10.0.0.0/8,no-root-squash", "add 10.1.0.1", all},
 		{"10.0.0.0/8", "add 10.1.0.1,path=/a", all},
 		{"10.0.0.0/8,path=/ab", "add 10.1.0.1,path=/a", all},
@@ -86,7 +88,7 @@ func TestChangeRevokesOnlyWhatItForbids(t *testing.T) {
 		t.Run(test.configured+" "+test.command, func(t *testing.T) {
 			leader, client := openLeader(t), new(observedClient)
 			table, firstEpoch := loadTable(t, leader, strings.Fields(test.configured)...)
-			_, release, _ := table.AdmitConnection(client, true)
+			_, release, _ := table.AdmitConnection(client, true, hostcert.NoCertificate)
 			defer release()
 			require.NoError(t, client.applyCommand(table, test.command))
 			require.Equal(t, test.expected, client.effects)

@@ -18,7 +18,7 @@ const (
 	// Keyed covers the records and indexes of mirrors, repairs and data servers.
 	Keyed = 9
 	// Client covers the records of clients that may reclaim.
-	Client = 4
+	Client = 5
 	// Reclaimable covers the records of locks, share denials and opens.
 	Reclaimable = 2
 	// Replay covers the stored replies of session slots.

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
@@ -245,7 +246,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 // describeReadLayout also tells the Go client the epoch of the current writer, which could yet be revoked.
 func (m *Manager) describeReadLayout(file *recovery.File, client clientstate.Key, locations []recovery.Location) (nfs4.FlexFilesLayout, error) {
 	epoch := m.Registry.AllocateEpoch()
-	body, err := m.describeLayout(file.ID, locations, epoch, filehandle.AccessRead)
+	body, err := m.describeLayout(client, file.ID, locations, epoch, filehandle.AccessRead)
 	if m.Sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) {
 		setUser(&body, object.LinuxReaderUser)
 	} else if file.HasIntent() {
@@ -298,10 +299,11 @@ func (m *Manager) grantRead(entry *filestate.Entry) ([]recovery.Location, error)
 
 // SignHandle returns the data server filehandle of location, which reads no further than its object.
 func (m *Manager) SignHandle(location recovery.Location, epoch object.Epoch, access filehandle.Access) []byte {
-	return m.signFileHandle(location, epoch, access, 0)
+	return m.signFileHandle(location, epoch, access, 0, hostcert.NoCertificate)
 }
 
-func (m *Manager) signFileHandle(location recovery.Location, epoch object.Epoch, access filehandle.Access, fileSize uint64) []byte {
+// signFileHandle binds the filehandle to the host of holder, if that is a certificate.
+func (m *Manager) signFileHandle(location recovery.Location, epoch object.Epoch, access filehandle.Access, fileSize uint64, holder hostcert.Serial) []byte {
 	if location.IsPartial && access == filehandle.AccessReadWrite {
 		access = filehandle.AccessPartial
 	}
@@ -310,14 +312,21 @@ func (m *Manager) signFileHandle(location recovery.Location, epoch object.Epoch,
 	if access == filehandle.AccessRead {
 		sequence = m.Registry.GetSequence(location.Store, location.Boot)
 	}
-	return m.Signer.Sign(location.Store, filehandle.Handle{
+	return m.Signer.Sign(filehandle.BindToHost(location.Store, holder.GetHostID()), filehandle.Handle{
 		Object: location.Object, Epoch: epoch, Boot: filehandle.RequireSequence(location.Boot, sequence), MinimumLength: location.MinimumLength,
 		FileSize: fileSize, Access: access,
 	})
 }
 
 // describeLayout lists the mirrors in order of falling efficiency, which is the order in which clients read them.
-func (m *Manager) describeLayout(file object.FileID, locations []recovery.Location, epoch object.Epoch, access filehandle.Access) (nfs4.FlexFilesLayout, error) {
+func (m *Manager) describeLayout(
+	client clientstate.Key, file object.FileID, locations []recovery.Location, epoch object.Epoch, access filehandle.Access,
+) (nfs4.FlexFilesLayout, error) {
+	certificate, found := m.Sessions.GetCertificate(client)
+	if !found {
+		// The client was revoked during this request. It must get no filehandle that is valid without its certificate.
+		return nfs4.FlexFilesLayout{}, nfs4.ErrDelay
+	}
 	inode, err := m.Namespace.GetInode(file)
 	if err != nil {
 		return nfs4.FlexFilesLayout{}, err
@@ -331,7 +340,7 @@ func (m *Manager) describeLayout(file object.FileID, locations []recovery.Locati
 		mirrors[index].DataServers = []nfs4.DataServer{{
 			DeviceID:    layoutstate.MakeDeviceID(location.Store, location.Boot),
 			Efficiency:  topEfficiency - uint32(index),
-			FileHandles: []nfs4.FileHandle{m.signFileHandle(location, epoch, access, inode.Size)},
+			FileHandles: []nfs4.FileHandle{m.signFileHandle(location, epoch, access, inode.Size, certificate)},
 			User:        user,
 		}}
 	}

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -21,7 +22,7 @@ import (
 func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Epoch, access filehandle.Access, fileSize uint64) []mirrorio.Mirror {
 	mirrors := make([]mirrorio.Mirror, len(locations))
 	for index, location := range locations {
-		mirrors[index] = mirrorio.Mirror{Address: m.Registry.GetView(location.Store).NFSAddress, Handle: m.signFileHandle(location, epoch, access, fileSize)}
+		mirrors[index] = mirrorio.Mirror{Address: m.Registry.GetView(location.Store).NFSAddress, Handle: m.signFileHandle(location, epoch, access, fileSize, hostcert.NoCertificate)}
 	}
 	return mirrors
 }

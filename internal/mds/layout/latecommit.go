@@ -59,7 +59,7 @@ func (m *Manager) describeWriteLayout(file object.FileID, grant recovery.Grant, 
 			access, flags = filehandle.AccessRead, nfs4.FlexFilesCommitOnly|nfs4.FlexFilesNoReadIO
 		}
 	}
-	body, err := m.describeLayout(file, grant.Mirrors, grant.Epoch, access)
+	body, err := m.describeLayout(client, file, grant.Mirrors, grant.Epoch, access)
 	body.Flags = flags
 	return body, err
 }

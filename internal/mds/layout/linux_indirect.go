@@ -79,7 +79,7 @@ func (m *Manager) grantIndirectLayout(ctx context.Context, entry *filestate.Entr
 		}
 		grant = m.addIndirectGrant(entry, client, flushbarrier.Grant{Epoch: m.Registry.AllocateEpoch(), Locations: []recovery.Location{location}, IsForFlush: true})
 	}
-	body, err := m.describeLayout(entry.File.ID, grant.Locations[:1], grant.Epoch, filehandle.AccessIndirect)
+	body, err := m.describeLayout(client, entry.File.ID, grant.Locations[:1], grant.Epoch, filehandle.AccessIndirect)
 	if err != nil {
 		return nil, err
 	}

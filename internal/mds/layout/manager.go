@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -35,6 +36,7 @@ const holdTimeout = 3 * time.Second
 
 // Sessions is what the Manager needs to know about clients.
 type Sessions interface {
+	GetCertificate(clientstate.Key) (serial hostcert.Serial, found bool)
 	GetLeasePeriod() time.Duration
 	IsInGrace(clientstate.Key) bool
 	HasClient(clientstate.Key) bool

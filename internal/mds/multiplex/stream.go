@@ -68,6 +68,19 @@ func (s *stream) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
+// PeekInput implements rpc.Peeker.
+func (s *stream) PeekInput(isSufficient func(input []byte) bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for !isSufficient(s.input.Bytes()) {
+		if s.err != nil {
+			return s.err
+		}
+		s.readable.Wait()
+	}
+	return nil
+}
+
 func (s *stream) Write(data []byte) (writtenCount int, err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()

@@ -240,6 +240,7 @@ func (c *compound) executeSequence() {
 	c.connection.conn.MarkAuthenticated()
 	c.hasRequest = true
 	c.setClient(c.request.GetClient())
+	c.sessions.RecordCertificate(&c.request, c.connection, c.peer.certificate)
 	c.applyDataPath()
 	c.mayFollowSkippedFlush = c.skipsFlushInRecovery() && c.sizeRefreshes.RecordRequest(c.startTime, c.client, c.sequence.SlotID)
 	c.credentials.HasUnknownGroups = c.credentials.HasUnknownGroups && !c.profile.Has(clientstate.ChecksPermissions)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/requesthold"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
@@ -27,8 +28,9 @@ const maxRefusedMessageSize = 8 << 10
 
 // peer describes the client end of a connection.
 type peer struct {
-	host   netip.Addr
-	access export.Access
+	host        netip.Addr
+	access      export.Access
+	certificate hostcert.Serial
 	// isForwarded means that another server relays the connection.
 	isForwarded bool
 	// pendingReplies counts the compounds that wait for durability.
@@ -44,10 +46,13 @@ type peer struct {
 // for its requests. ctx should last as long as the leadership term. limiter may
 // be nil; it learns when the connection is first used for a session.
 // otherPrograms are served beside NFS.
-func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access export.Access, limiter rpc.Limiter, otherPrograms ...rpc.Program) {
+func (s *Server) ServeConnection(
+	ctx context.Context, transport net.Conn, access export.Access, certificate hostcert.Serial, limiter rpc.Limiter, otherPrograms ...rpc.Program,
+) {
 	ctx = requesthold.WithLimit(ctx)
 	client := peer{host: connlimit.GetHost(transport), access: access, pendingReplies: new(sync.WaitGroup), compoundsByUser: new(goroutine.FairQueue[uint32])}
 	client.isForwarded, client.heldReplyCount = proxy.IsForwarded(transport), new(atomic.Int32)
+	client.certificate = certificate
 	defer client.pendingReplies.Wait()
 	defer client.compoundsByUser.WaitForTasks()
 	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, client, request, false) }

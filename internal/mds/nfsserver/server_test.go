@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -138,7 +139,7 @@ func (c *testClient) dial() {
 	}
 	clientEnd, serverEnd := net.Pipe()
 	server, ctx, access := c.server.Server, c.server.ctx, c.server.access
-	c.server.connections.Go(func() { server.ServeConnection(ctx, serverEnd, access, nil) })
+	c.server.connections.Go(func() { server.ServeConnection(ctx, serverEnd, access, hostcert.NoCertificate, nil) })
 	c.conn = rpc.Start(clientEnd, rpc.Config{
 		Programs: []rpc.Program{{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.handleCallback}},
 	})

@@ -8,7 +8,7 @@ import (
 func (c *compound) describeCaller() session.Caller {
 	return session.Caller{
 		Connection: c.connection, Host: c.peer.host, Principal: c.principal, MinorVersion: c.minorVersion,
-		DeclaresLinuxSync: c.peer.access.DeclaresLinuxSync,
+		DeclaresLinuxSync: c.peer.access.DeclaresLinuxSync, Certificate: c.peer.certificate,
 	}
 }
 
@@ -41,6 +41,7 @@ func (c *compound) bindConnection(args *nfs4.BindConnToSessionArgs) (*nfs4.BindC
 	result, err := c.sessions.BindConnection(c.connection, args)
 	if err == nil {
 		c.connection.conn.MarkAuthenticated()
+		c.sessions.ReplaceCertificate(session.GetSessionOwner(args.SessionID), c.peer.certificate)
 		c.recordStateRecovery(session.GetSessionOwner(args.SessionID), c.layouts.RecordReconnect)
 		c.protectKilledWrites(session.GetSessionOwner(args.SessionID))
 	}

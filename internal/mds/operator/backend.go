@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/exporttable"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -43,6 +44,7 @@ type Backend struct {
 	Layouts      *layout.Manager
 	Usage        *accounting.Sampler
 	Exports      *exporttable.Table
+	Key          clusterkey.Key
 	Opens        *openstate.Table
 	Trash        *trash.Collector
 	// EncodeHistory is nil if this member records no history.

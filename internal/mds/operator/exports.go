@@ -45,7 +45,7 @@ func (b *Backend) changeExport(ctx context.Context, text string, apply func(expo
 	if err != nil {
 		return admin.ExportChange{}, fmt.Errorf("%w: %w", admin.ErrBadRequest, err)
 	}
-	change, err := apply(rule, exporttable.Revoker{RevokeHosts: b.Sessions.RevokeHosts, ExpireReadHandles: b.Registry.ExpireReadHandles})
+	change, err := apply(rule, b.NewRevoker())
 	switch {
 	case errors.Is(err, exporttable.ErrNoRule):
 		err = fmt.Errorf("%w: %w", admin.ErrNotFound, err)
@@ -60,4 +60,9 @@ func (b *Backend) changeExport(ctx context.Context, text string, apply func(expo
 		result.Rule = change.After.String()
 	}
 	return result, b.finishChange(ctx, err)
+}
+
+// NewRevoker returns the revoker of this term's clients and handles.
+func (b *Backend) NewRevoker() exporttable.Revoker {
+	return exporttable.Revoker{RevokeHosts: b.Sessions.RevokeHosts, HasClient: b.Sessions.HasHost, ExpireReadHandles: b.Registry.ExpireReadHandles}
 }

@@ -9,7 +9,7 @@ import (
 
 // compressedConnection compresses each Write. The requests or replies in one batch
 // are much alike, and bytes cost a member's network as packets do (journal/forwarders.md).
-// Their compressed length reveals nothing, because the client has sent them in clear text.
+// Their compressed length reveals nothing, because the client has sent the same bytes: clear text, or the records of its own TLS session.
 type compressedConnection struct {
 	// Conn is the socket, so that Close sends no TLS alert, which could wait for a paused peer.
 	net.Conn

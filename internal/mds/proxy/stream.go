@@ -53,6 +53,7 @@ type streamHeader struct {
 type forwardedConnection struct {
 	net.Conn
 	rpc.TryWriter
+	rpc.Peeker
 	client       net.Addr
 	isPrivileged bool
 }
@@ -61,14 +62,14 @@ func (c forwardedConnection) RemoteAddr() net.Addr { return c.client }
 
 // IsForwarded reports whether connection is a stream from another server.
 func IsForwarded(connection net.Conn) bool {
-	_, isForwarded := connection.(forwardedConnection)
+	_, isForwarded := rpc.UnwrapTLS(connection).(forwardedConnection)
 	return isForwarded
 }
 
 // IsClientPrivileged reports whether no ordinary user can have opened connection.
 // Only the server that has accepted a connection can find that out.
 func IsClientPrivileged(connection net.Conn) (bool, error) {
-	if forwarded, isForwarded := connection.(forwardedConnection); isForwarded {
+	if forwarded, isForwarded := rpc.UnwrapTLS(connection).(forwardedConnection); isForwarded {
 		return forwarded.isPrivileged, nil
 	}
 	return privilege.IsPeerPrivileged(connection)
@@ -110,7 +111,10 @@ func ServeStreams(ctx context.Context, connection *tls.Conn, serve func(client n
 			return
 		}
 		client := netip.AddrPortFrom(netip.AddrFrom16(header.IP).Unmap(), header.Port)
-		serve(forwardedConnection{Conn: stream, TryWriter: stream.(rpc.TryWriter), client: net.TCPAddrFromAddrPort(client), isPrivileged: header.IsPrivileged})
+		serve(forwardedConnection{
+			Conn: stream, TryWriter: stream.(rpc.TryWriter), Peeker: stream.(rpc.Peeker),
+			client: net.TCPAddrFromAddrPort(client), isPrivileged: header.IsPrivileged,
+		})
 	})
 }
 

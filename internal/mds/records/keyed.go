@@ -20,6 +20,7 @@ const (
 	PrefixRestore           Prefix = 'b' // no field: the term of the latest restore from a backup
 	PrefixExports           Prefix = 'E' // no field: the export rules, and the epoch of their latest change
 	PrefixExportRule        Prefix = 'X' // both halves of an address, prefix length: an added or removed export rule
+	PrefixHostCertificate   Prefix = 'C' // serial: an issued host certificate
 	PrefixTerm              Prefix = 'h' // term: the start of a leadership term
 	PrefixServer            Prefix = 'v' // store: a data server
 	PrefixReceipt           Prefix = 'V' // store: a metastore.Counter with its highest sequence number in a layout commit

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -25,6 +26,8 @@ type Caller struct {
 	MinorVersion uint32
 	// DeclaresLinuxSync is the option linux-sync of the export rule of Host.
 	DeclaresLinuxSync bool
+	// Certificate is that of Connection.
+	Certificate hostcert.Serial
 }
 
 // client is in one of three states: recorded in an earlier term and not
@@ -53,6 +56,8 @@ type client struct {
 	sessions            atomic.Pointer[[]*session]
 	isRenewed           atomic.Bool
 	hasCompletedReclaim atomic.Bool
+	// certificate is a hostcert.Serial. It changes only under Manager.mutex.
+	certificate atomic.Uint64
 	// profile is the clientstate.Profile of the latest EXCHANGE_ID, or that of the owner ID before one.
 	profile atomic.Uint32
 	// dataPath is a clientstate.DataPath. It changes only under Manager.mutex.
@@ -213,13 +218,14 @@ func (m *Manager) isBusy(c *client) bool {
 // confirmClient makes c the client of its owner ID. It inherits the key, and so
 // the right to reclaim, only from a record with the same identity.
 func (m *Manager) confirmClient(c *client, caller Caller) {
+	c.certificate.Store(uint64(caller.Certificate))
 	previous := m.confirmedByOwner[c.owner]
 	if previous != nil && previous.id == 0 && previous.identity == c.identity {
 		c.key, c.recordedLease = previous.key, previous.recordedLease
 		c.replyDelayTime.Store(previous.replyDelayTime.Load())
 		c.setDataPath(previous.getDataPath())
 		c.isInGrace.Store(true)
-		if c.host.As16() != previous.host.As16() || previous.absentTime != 0 {
+		if c.host.As16() != previous.host.As16() || previous.absentTime != 0 || previous.getCertificate() != caller.Certificate {
 			c.recordedLease = 0 // The record is out of date.
 		}
 		c.hasUnchangedRecord = c.recordedLease == m.leasePeriod

@@ -3,22 +3,24 @@ package session
 import (
 	"net/netip"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 )
 
 // ClientSummary describes a client for operators.
 type ClientSummary struct {
-	Key      clientstate.Key
-	Name     string
-	Host     netip.Addr
-	DataPath clientstate.DataPath
+	Key         clientstate.Key
+	Name        string
+	Host        netip.Addr
+	DataPath    clientstate.DataPath
+	Certificate hostcert.Serial
 }
 
 // ListClients returns the clients that are confirmed or may still reclaim.
 func (m *Manager) ListClients() (clients []ClientSummary) {
 	for _, value := range m.clientByKey.Range {
 		c := value.(*client)
-		clients = append(clients, ClientSummary{Key: c.key, Name: c.formatName(), Host: c.host, DataPath: c.getDataPath()})
+		clients = append(clients, ClientSummary{Key: c.key, Name: c.formatName(), Host: c.host, DataPath: c.getDataPath(), Certificate: c.getCertificate()})
 	}
 	return clients
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
@@ -35,7 +36,8 @@ type record struct {
 	identity
 	leasePeriod time.Duration
 	// host is the client's address in IPv6 form.
-	host [16]byte
+	host        [16]byte
+	certificate hostcert.Serial
 	// absentTime is the grace time that has passed since the client last connected.
 	absentTime time.Duration
 	dataPath   clientstate.DataPath
@@ -50,6 +52,9 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.principal)
 	xdr.Int64(c, &r.leasePeriod)
 	xdr.FixedOpaque(c, r.host[:])
+	if c.FormatVersion >= 5 {
+		xdr.Uint64(c, &r.certificate)
+	}
 	if c.FormatVersion >= 3 {
 		xdr.Int64(c, &r.absentTime)
 	}
@@ -90,7 +95,7 @@ func (m *Manager) saveAbsentTimes(now time.Time) {
 func (m *Manager) submitRecord(c *client) {
 	records.Set(m.leader, makeRecordKey(c.key), &record{
 		identity: c.identity, leasePeriod: c.recordedLease, host: c.host.As16(), absentTime: c.absentTime, dataPath: c.getDataPath(),
-		receivesPushes: c.receivesPushes.Load(),
+		receivesPushes: c.receivesPushes.Load(), certificate: c.getCertificate(),
 	})
 }
 
@@ -102,6 +107,7 @@ func (m *Manager) loadRecord(key, value []byte) error {
 	c := newClient(loaded.identity, 0)
 	c.key = clientstate.Key(binary.BigEndian.Uint64(key[1:]))
 	c.recordedLease, c.host = loaded.leasePeriod, netip.AddrFrom16(loaded.host).Unmap()
+	c.certificate.Store(uint64(loaded.certificate))
 	c.absentTime = loaded.absentTime
 	c.setDataPath(loaded.dataPath)
 	if c.receivesPushes.Store(loaded.receivesPushes); loaded.receivesPushes {

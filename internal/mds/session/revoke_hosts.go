@@ -2,18 +2,25 @@ package session
 
 import (
 	"net/netip"
+	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 )
 
-// RevokeHosts ends the leases of the clients whose host matches, and returns their count.
-func (m *Manager) RevokeHosts(matches func(netip.Addr) bool) (revokedCount int) {
+// RevokeHosts ends the leases of the clients whose address and latest certificate match, and returns their count.
+func (m *Manager) RevokeHosts(matches func(netip.Addr, hostcert.Serial) bool) (revokedCount int) {
 	for _, summary := range m.ListClients() {
-		if matches(summary.Host) && m.revokeClientByKey(summary.Key, "an export rule has reduced its rights") {
+		if matches(summary.Host, summary.Certificate) && m.revokeClientByKey(summary.Key, "an export rule or a revoked certificate has reduced its rights") {
 			revokedCount++
 		}
 	}
 	return revokedCount
+}
+
+// HasHost reports whether RevokeHosts would find a client.
+func (m *Manager) HasHost(matches func(netip.Addr, hostcert.Serial) bool) bool {
+	return slices.ContainsFunc(m.ListClients(), func(summary ClientSummary) bool { return matches(summary.Host, summary.Certificate) })
 }
 
 func (m *Manager) revokeClientByKey(key clientstate.Key, reason string) (found bool) {

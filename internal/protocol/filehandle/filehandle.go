@@ -146,3 +146,9 @@ func decodeLength(source []byte) uint64 {
 	copy(word[len(word)-lengthSize:], source)
 	return binary.BigEndian.Uint64(word[:])
 }
+
+// BindToHost returns the value that replaces store in Sign and Verify for a filehandle that is valid only on a
+// TLS connection of one host. hostID is that of its certificates, and 0 leaves the filehandle valid for anyone.
+func BindToHost(store object.StoreID, hostID uint32) object.StoreID {
+	return store ^ object.StoreID(hostID)<<32
+}

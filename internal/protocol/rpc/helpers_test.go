@@ -81,6 +81,8 @@ func runOnEachTransport(t *testing.T, test func(*testing.T, transportFactory)) {
 	t.Run("socket", func(t *testing.T) { test(t, newSocketPair) })
 	t.Run("event loop", func(t *testing.T) { test(t, newLoopPair) })
 	t.Run("pipe", func(t *testing.T) { test(t, newPipePair) })
+	t.Run("TLS on a socket", func(t *testing.T) { test(t, addTLS(newSocketPair)) })
+	t.Run("TLS on an event loop", func(t *testing.T) { test(t, addTLS(newLoopPair)) })
 }
 
 func startPair(t testing.TB, newPair transportFactory, clientConfig, serverConfig Config) (client, server *Conn) {

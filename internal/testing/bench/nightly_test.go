@@ -145,7 +145,8 @@ func TestCheckerFindsChangesThatTheWorkloadDidNotMake(t *testing.T) {
 		require.NoError(t, file.Close(ctx))
 		files = append(files, file)
 	}
-	checker := workload.NewChecker(cluster.Admin())
+	checker, err := workload.NewChecker(cluster.Admin(), "")
+	require.NoError(t, err)
 	defer checker.Close()
 	require.Equal(t, workload.Findings{CheckedFileCount: 2, CheckedByteCount: 400}, checker.CheckDirectory(ctx, owner, owner, files))
 

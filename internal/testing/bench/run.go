@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -44,6 +45,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	r := &run{Config: config}
 	if cluster := r.Cluster; cluster != nil {
 		r.Load.MDSAddresses, r.Load.AdminAddresses, r.Load.KeyPath = cluster.MDSAddresses(), cluster.AdminAddresses(), cluster.KeyPath()
+		r.Load.CertificatePath = cmp.Or(r.Load.CertificatePath, cluster.CertificatePath())
 	}
 	r.Load.IsRecorded = r.IsExclusive || r.HistoryPath != ""
 	var err error

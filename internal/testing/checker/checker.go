@@ -33,6 +33,8 @@ type Config struct {
 	Cluster *localcluster.Cluster
 	// LosesDisks lets those faults wipe disks and roll them back.
 	LosesDisks bool
+	// CertificatePath, if not empty, makes every client use TLS. The default is that of Cluster.
+	CertificatePath string
 	// MDSAddresses and Operator are needed if Cluster is nil.
 	MDSAddresses      []string
 	Operator          *admin.Client
@@ -78,6 +80,7 @@ func (c Config) CheckParameters() error {
 func Run(ctx context.Context, config Config) (*Report, error) {
 	if config.Cluster != nil {
 		config.MDSAddresses, config.Operator = config.Cluster.MDSAddresses(), config.Cluster.Admin()
+		config.CertificatePath = cmp.Or(config.CertificatePath, config.Cluster.CertificatePath())
 		config.LeasePeriod = config.Cluster.Config().LeasePeriod
 		config.RecallTimeout = config.Cluster.Config().RecallTimeout
 	}
@@ -94,7 +97,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		abort()
 	})
 	clients := load.New(load.Config{
-		MDSAddresses: config.MDSAddresses, Operator: config.Operator, Prefix: config.Prefix, ClientCount: config.ClientCount, Seed: config.Seed,
+		CertificatePath: config.CertificatePath,
+		MDSAddresses:    config.MDSAddresses, Operator: config.Operator, Prefix: config.Prefix, ClientCount: config.ClientCount, Seed: config.Seed,
 		Timeout: config.Timeout, HasExternalFaults: config.HasExternalFaults, Mounts: config.Mounts,
 		Recorder: recorder, Logger: clientLogger, WrapClient: config.WrapClient,
 		FaultyWorkerCount: cmp.Or(config.FaultyWorkerCount, 2+config.ClientCount/clientsPerFaultyWorker),

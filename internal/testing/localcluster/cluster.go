@@ -4,6 +4,7 @@
 //
 //	cluster.json   configuration and ports
 //	cluster.key    cluster key
+//	host.pem       certificate of its clients, if it requires TLS
 //	mds0, ds0, ... the whole disk state of each server
 //	mount/0, ...   mount points
 //	logs/NAME.log  output of each node

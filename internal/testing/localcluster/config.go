@@ -39,6 +39,8 @@ type Config struct {
 	HasSeparateHosts bool `json:"has_separate_hosts,omitempty"`
 	// DeclaresLinuxSync adds the option linux-sync to the export rule.
 	DeclaresLinuxSync bool `json:"declares_linux_sync,omitempty"`
+	// RequiresTLS adds the option tls to the export rule.
+	RequiresTLS bool `json:"requires_tls,omitempty"`
 
 	// The metadata server defines the defaults of these durations.
 	LeasePeriod        time.Duration `json:"lease_period_ns"`

@@ -44,6 +44,9 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := c.waitForServers(ctx, servers); err != nil {
 		return err
 	}
+	if err := c.ensureCertificate(ctx); err != nil {
+		return err
+	}
 	return applyToNodes(c.NodesOfKind(KindMount), startNode)
 }
 

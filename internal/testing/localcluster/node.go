@@ -43,10 +43,14 @@ const (
 )
 
 func (c Config) getExportRule() string {
+	rule := exportRule
 	if c.DeclaresLinuxSync {
-		return exportRule + ",linux-sync"
+		rule += ",linux-sync"
 	}
-	return exportRule
+	if c.RequiresTLS {
+		rule += ",tls"
+	}
+	return rule
 }
 
 // Node describes one process of a cluster. An address is empty if the node does not listen for it.

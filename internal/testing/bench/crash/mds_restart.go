@@ -262,7 +262,10 @@ func (f *mdsRestart) Finish(ctx context.Context, result *workload.Result, measur
 			f.findings.AddError("read %s: %v", f.dead.GetPath(file.Name), err)
 		}
 	}
-	checker := workload.NewChecker(f.Operator)
+	checker, err := workload.NewChecker(f.Operator, f.Load.CertificatePath)
+	if err != nil {
+		return history.Faults{}, err
+	}
 	defer checker.Close()
 	for _, writer := range f.writers {
 		f.findings.Merge(checker.CheckDirectory(ctx, f.successor.Client, writer.Client, writer.files))

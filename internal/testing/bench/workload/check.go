@@ -21,9 +21,10 @@ type mirrorChecker interface {
 // Checker compares the bytes on every mirror with what was saved. It is safe for concurrent use.
 type Checker struct{ mirrors mirrorChecker }
 
-// NewChecker returns a Checker that waits for the verification or repair of each file first.
-func NewChecker(operator *admin.Client) *Checker {
-	return &Checker{mirrors: verify.New(nil, verifiedLocator{operator})}
+// NewChecker returns a Checker that waits for the verification or repair of each file first. certificatePath may be empty.
+func NewChecker(operator *admin.Client, certificatePath string) (*Checker, error) {
+	verifier := verify.New(nil, verifiedLocator{operator})
+	return &Checker{mirrors: verifier}, verifier.LoadCertificate(certificatePath)
 }
 
 // Close closes the connections to the data servers.

@@ -17,6 +17,8 @@ import (
 type Target struct {
 	MDSAddresses, AdminAddresses []string
 	KeyPath                      string
+	// CertificatePath, if not empty, makes every client use TLS.
+	CertificatePath string
 	// Prefix names the top-level directory of the run, and starts the name of each client.
 	Prefix string
 	Seed   uint64
@@ -52,7 +54,7 @@ type Client struct {
 // Connect starts a client and creates its directory, which must not exist. dial may be nil.
 func (t Target) Connect(ctx context.Context, name string, dial mirrorio.DialFunc) (*Client, error) {
 	c := &Client{seed: t.Seed, directoryPath: path.Join("/", t.Prefix, name)}
-	c.options = client.Options{Name: t.Prefix + "-" + name, DialContext: dial}
+	c.options = client.Options{Name: t.Prefix + "-" + name, CertificateFile: t.CertificatePath, DialContext: dial}
 	if t.IsRecorded {
 		c.Recorder = history.NewRecorder()
 		c.options.Trace = c.Recorder.GetTrace()
@@ -83,7 +85,7 @@ func (t Target) dialClient(ctx context.Context, c *Client) error {
 
 // CreateDirectory creates the top-level directory of the run, which must not exist.
 func (t Target) CreateDirectory(ctx context.Context) error {
-	files, err := client.Dial(ctx, t.MDSAddresses, client.Options{})
+	files, err := client.Dial(ctx, t.MDSAddresses, client.Options{CertificateFile: t.CertificatePath})
 	if err != nil {
 		return err
 	}

@@ -122,7 +122,11 @@ func NewLoad(config Config) (*Load, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Load{config: config, operator: operator, checker: NewChecker(operator), sampleSlots: make(chan struct{}, maxSampleCount)}, nil
+	checker, err := NewChecker(operator, config.CertificatePath)
+	if err != nil {
+		return nil, err
+	}
+	return &Load{config: config, operator: operator, checker: checker, sampleSlots: make(chan struct{}, maxSampleCount)}, nil
 }
 
 func (l *Load) connectMember(ctx context.Context, name string) (*member, error) {

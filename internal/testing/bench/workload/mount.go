@@ -46,7 +46,7 @@ func (t Target) moveToMount(ctx context.Context, c *Client) error {
 	lifetime, terminate := context.WithCancel(context.Background())
 	c.mount = &mount{root: root, directory: filepath.Join(root, c.directoryPath), terminate: terminate, exited: make(chan struct{})}
 	c.files = c.mount
-	go c.mount.runProcess(exec.CommandContext(lifetime, t.MountExecutable, "mount", "--mds-address", strings.Join(t.MDSAddresses, ","), root))
+	go c.mount.runProcess(exec.CommandContext(lifetime, t.MountExecutable, "mount", "--mds-address", strings.Join(t.MDSAddresses, ","), "--certificate-file", t.CertificatePath, root))
 	for !mountpoint.IsMounted(root) {
 		select {
 		case <-time.After(mountPollInterval):

@@ -110,7 +110,7 @@ func (d *Driver) useProbeFile(ctx context.Context, use func(probeFile) error) er
 	// The creation, use and the removal get one timeout each.
 	ctx, cancel := context.WithTimeout(ctx, 3*d.Timeout)
 	defer cancel()
-	files, err := client.Dial(ctx, d.Cluster.MDSAddresses(), client.Options{})
+	files, err := client.Dial(ctx, d.Cluster.MDSAddresses(), client.Options{CertificateFile: d.Cluster.CertificatePath()})
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (d *Driver) useProbeFile(ctx context.Context, use func(probeFile) error) er
 
 // readProbeFile compares the content that a new client reads.
 func (d *Driver) readProbeFile(ctx context.Context, probe probeFile) error {
-	files, err := client.Dial(ctx, d.Cluster.MDSAddresses(), client.Options{})
+	files, err := client.Dial(ctx, d.Cluster.MDSAddresses(), client.Options{CertificateFile: d.Cluster.CertificatePath()})
 	if err != nil {
 		return err
 	}

@@ -139,7 +139,7 @@ func (d *Driver) waitUntilCaughtUp(ctx context.Context, excluded localcluster.No
 }
 
 func (d *Driver) commitChange(ctx context.Context) error {
-	files, err := client.Dial(ctx, d.Cluster.MDSAddresses(), client.Options{})
+	files, err := client.Dial(ctx, d.Cluster.MDSAddresses(), client.Options{CertificateFile: d.Cluster.CertificatePath()})
 	if err != nil {
 		return err
 	}

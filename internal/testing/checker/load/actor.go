@@ -92,6 +92,7 @@ func (a *actor) connectClient(ctx context.Context) error {
 	options := client.Options{Name: a.clientName, DialContext: a.dialServer, Trace: trace, Logger: a.load.config.Logger.With("client", a.name)}
 	// Unlike a mount, a Go client is also cut off and crashed while it has a cache.
 	options.CachesDirectories = a.sessionCount%2 == 0
+	options.CertificateFile = a.load.config.CertificatePath
 	connected, err := client.Dial(ctx, a.worker.mdsAddresses, options)
 	if err != nil {
 		return err

@@ -30,7 +30,9 @@ var MinimumClientCount = actorsPerWorker * len(testCaseKinds)
 // Config describes a load.
 type Config struct {
 	MDSAddresses []string
-	Operator     *admin.Client
+	// CertificatePath, if not empty, makes every client use TLS.
+	CertificatePath string
+	Operator        *admin.Client
 	// Prefix is the top-level directory and the start of the client names. Loads
 	// that share a cluster need different ones.
 	Prefix string
@@ -77,6 +79,7 @@ type Load struct {
 // New returns a Load, whose clients connect when they are first used.
 func New(config Config) *Load {
 	l := &Load{config: config, verifier: verify.New(nil, config.Operator)}
+	_ = l.verifier.LoadCertificate(config.CertificatePath) // Each client reports the same error.
 	l.reclaims.isOpen = map[uint64]bool{}
 	if !config.HasExternalFaults {
 		l.reclaims.isClean = map[object.FileID]bool{}

@@ -99,6 +99,7 @@ func (c *Cluster) NewClient(options client.Options) *client.Client {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
+	options.CertificateFile = cmp.Or(options.CertificateFile, c.CertificatePath())
 	connected, err := client.Dial(ctx, c.MDSAddresses(), options)
 	require.NoError(c.t, err)
 	c.t.Cleanup(connected.Abort)
