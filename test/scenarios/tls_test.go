@@ -15,9 +15,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -27,7 +27,7 @@ const ownHostName = "localhost"
 
 func startTLSCluster(t *testing.T) *cluster {
 	t.Parallel()
-	return startCluster(t, clustertest.Options{Config: localcluster.Config{DataServerCount: 2, RequiresTLS: true}})
+	return startCluster(t, clustertest.Options{DataServerCount: 2, RequiresTLS: true})
 }
 
 func (c *cluster) addHost(name, path string) string {
@@ -150,9 +150,7 @@ func TestCertificateRotationCausesNoErrorAndNoRepair(t *testing.T) {
 	isStopped.Store(true)
 	require.NoError(t, writers.Wait())
 	require.Zero(t, c.WaitUntilVerified().RepairBytesCopied)
-	for index := range 4 {
-		require.Empty(t, c.ExplainFile(fmt.Sprint("/file", index)).Repairs)
-	}
+	require.Empty(t, c.ReadEvents().SelectKind(eventlog.KindCopyStart))
 	output, err := c.RunCommand("verify", "/")
 	require.NoError(t, err, output)
 }

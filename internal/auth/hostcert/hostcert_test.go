@@ -49,7 +49,7 @@ func TestMalformedFilesGetAClearError(t *testing.T) {
 		expected string
 	}{
 		{nil, "failed to find any PEM data"},
-		{content[:len(content)-40], "private key"},
+		{content[:len(content)-40], "PRIVATE KEY"},
 		{slices.Concat(own[0], own[2]), "1 certificates"},
 		{slices.Concat(own[0], own[1], foreign[2]), "private key does not match"},
 		{slices.Concat(own[0], foreign[1], own[2]), "unknown authority"},

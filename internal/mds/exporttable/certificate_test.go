@@ -1,7 +1,6 @@
 package exporttable
 
 import (
-	"net/netip"
 	"strings"
 	"testing"
 

@@ -147,7 +147,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 					grant.Mirrors[index].MinimumSequence = m.Registry.GetSequence(location.Store, location.Boot)
 				}
 			}
-			body, err = m.describeWriteLayout(file, grant, args.IsForCommit)
+			body, err = m.describeWriteLayout(client, file, grant, args.IsForCommit)
 			if isLinux {
 				linuxGrant = m.beginLinuxGrant(entry, client, grant, isFlushing, &body)
 			} else {

@@ -262,7 +262,7 @@ func (f *mdsRestart) Finish(ctx context.Context, result *workload.Result, measur
 			f.findings.AddError("read %s: %v", f.dead.GetPath(file.Name), err)
 		}
 	}
-	checker, err := workload.NewChecker(f.Operator, f.Load.CertificatePath)
+	checker, err := workload.NewChecker(f.Operator, f.dead.GetCertificatePath())
 	if err != nil {
 		return history.Faults{}, err
 	}

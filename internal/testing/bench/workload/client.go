@@ -95,3 +95,6 @@ func (t Target) CreateDirectory(ctx context.Context) error {
 
 // GetPath returns the path of an entry in the directory of c.
 func (c *Client) GetPath(name string) string { return c.directoryPath + "/" + name }
+
+// GetCertificatePath returns the Target.CertificatePath of c.
+func (c *Client) GetCertificatePath() string { return c.options.CertificateFile }
