@@ -21,6 +21,9 @@ const (
 	revokeHostPath = "/v1/revoke-host"
 )
 
+// maxRevocationDuration includes the time that clients get to reconnect with another certificate.
+const maxRevocationDuration = 10 * time.Second
+
 // Hosts is the part of Backend that manages host certificates.
 type Hosts interface {
 	// ListHosts returns all certificates, ordered by name and then by age, the oldest first.
@@ -91,7 +94,8 @@ func (c *Client) AddHost(ctx context.Context, certificate HostCertificate) (adde
 
 // RevokeHost implements Hosts.
 func (c *Client) RevokeHost(ctx context.Context, request RevokeHostRequest) (revocation HostRevocation, err error) {
-	err = c.call(ctx, revokeHostPath, request, &revocation)
+	extended := &Client{config: c.config, httpClient: &http.Client{Timeout: attemptTimeout + maxRevocationDuration, Transport: c.httpClient.Transport}}
+	err = extended.call(ctx, revokeHostPath, request, &revocation)
 	return revocation, err
 }
 

@@ -18,7 +18,7 @@ var (
 	}
 )
 
-var mutations = slices.Concat(clusterMutations, cacheMutations, flushBarrierMutations, writeBackMutations, raceMutations, quorumMutations, simulationMutations, checkerMutations)
+var mutations = slices.Concat(clusterMutations, cacheMutations, flushBarrierMutations, writeBackMutations, raceMutations, quorumMutations, tlsMutations, simulationMutations, checkerMutations)
 
 // Where production code checks a rule twice, a mutation removes both checks.
 var clusterMutations = []mutation{

@@ -64,7 +64,8 @@ func TestDataServerRequiresTheCertificateOfTheLayoutHolder(t *testing.T) {
 func TestLinuxHostWithTLSGetsNoLayout(t *testing.T) {
 	c := startTLSCluster(t)
 	require.True(t, c.Config().DeclaresLinuxSync)
-	require.ErrorIs(t, c.NewScriptedLinuxClient("node1").OpenFile("file").TryGetLayout(), nfs4.ErrLayoutUnavailable)
+	require.ErrorIs(t, c.NewScriptedLinuxClient("node1").OpenFile("file").TryGetLayout(), nfs4.ErrLayoutTryLater)
+	require.NoError(t, c.NewScriptedClient("other").OpenFile("file").TryGetLayout(), "nothing else prevents a layout")
 }
 
 func TestHostRevocationEndsAccessAtTheDataServers(t *testing.T) {
