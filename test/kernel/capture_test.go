@@ -17,7 +17,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
-// capture records the loopback traffic of one cluster's NFS ports.
+// capture records the loopback traffic of some ports of one cluster.
 type capture struct {
 	t     *testing.T
 	path  string
@@ -26,11 +26,20 @@ type capture struct {
 	stop func()
 }
 
+// startCapture records the NFS ports.
 func startCapture(t *testing.T, cluster *clustertest.Cluster) *capture {
+	var addresses []string
+	for _, node := range cluster.Nodes() {
+		addresses = append(addresses, node.NFSAddress)
+	}
+	return captureAddresses(t, addresses)
+}
+
+func captureAddresses(t *testing.T, addresses []string) *capture {
 	c := &capture{t: t, path: filepath.Join(t.TempDir(), "nfs.pcapng")}
 	var conditions []string
-	for _, node := range cluster.Nodes() {
-		host, port, err := net.SplitHostPort(node.NFSAddress)
+	for _, address := range addresses {
+		host, port, err := net.SplitHostPort(address)
 		require.NoError(t, err)
 		c.ports = append(c.ports, port)
 		conditions = append(conditions, fmt.Sprintf("(host %s and tcp port %s)", host, port))

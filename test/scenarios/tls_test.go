@@ -64,7 +64,10 @@ func TestDataServerRequiresTheCertificateOfTheLayoutHolder(t *testing.T) {
 func TestLinuxHostWithTLSGetsNoLayout(t *testing.T) {
 	c := startTLSCluster(t)
 	require.True(t, c.Config().DeclaresLinuxSync)
-	require.ErrorIs(t, c.NewScriptedLinuxClient("node1").OpenFile("file").TryGetLayout(), nfs4.ErrLayoutTryLater)
+	file := c.NewScriptedLinuxClient("node1").OpenFile("file")
+	require.Len(t, c.GetStatus().RelayedHosts, 1)
+	_, err := file.TryGetFlushLayout()
+	require.ErrorIs(t, err, nfs4.ErrLayoutUnavailable)
 	require.NoError(t, c.NewScriptedClient("other").OpenFile("file").TryGetLayout(), "nothing else prevents a layout")
 }
 

@@ -1,6 +1,9 @@
 package nfsserver
 
-import "github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+)
 
 // maxRelayBytes limits the requests and the READ replies of all hosts whose I/O passes through the
 // metadata server. A third of it is for large WRITEs. See journal/relayed-linux-hosts.md.
@@ -25,7 +28,12 @@ func (c *compound) applyDataPath() {
 // offersLayouts reports whether the mount that asks for the layout types may enable pNFS. A host that uses
 // pNFS keeps the offer: a remount asks again, and would drop the layout driver beneath its layouts.
 func (c *compound) offersLayouts() bool {
-	return c.updateDataPath(clientstate.EventMount) != clientstate.PathRelayed
+	return !c.wouldBypassTLS() && c.updateDataPath(clientstate.EventMount) != clientstate.PathRelayed
+}
+
+// wouldBypassTLS reports whether a layout, even an indirect one, would make a client with TLS send clear text.
+func (c *compound) wouldBypassTLS() bool {
+	return c.peer.certificate != hostcert.NoCertificate && c.profile.Has(clientstate.UsesKernelLayoutDriver)
 }
 
 func (c *compound) isRelayed() bool {

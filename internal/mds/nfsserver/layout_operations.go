@@ -26,6 +26,9 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 		return nil, nfs4.ErrLayoutTryLater
 	}
 	c.updateDataPath(clientstate.EventLayoutGet)
+	if c.wouldBypassTLS() {
+		return nil, nfs4.ErrLayoutUnavailable
+	}
 	inode, err := c.getLayoutFile(args.LayoutType)
 	if err != nil {
 		return nil, err
