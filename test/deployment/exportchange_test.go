@@ -178,7 +178,7 @@ func TestInvalidExportChangeNamesTheCauseAndChangesNothing(t *testing.T) {
 	require.NoError(t, err)
 	for expectedMessage, arguments := range map[string][]string{
 		`"/missing": no such file`: {"add", unlistedHost + ",path=/missing"},
-		`option "krb5"`:             {"add", unlistedHost + ",krb5"},
+		`option "krb5"`:            {"add", unlistedHost + ",krb5"},
 		"expected at most 4096":    {"add", strings.Repeat("1", 100_000)},
 		"has exactly this network": {"remove", squashedHost},
 	} {
