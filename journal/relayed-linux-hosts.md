@@ -35,6 +35,10 @@ record. A host that uses pNFS without the declaration is *withdrawn*. It is trea
 that code already knows how to refuse a layout without the kernel's hang. A withdrawn host is still told the layout type: by the kernel's
 source, a remount asks again and would clear the layout driver beneath its layouts. That was not tried.
 
+Refusing layouts was not enough: each flush still entered `pnfs_update_layout`, so each [size refresh](linux-size-refresh.md) marked the host's other files,
+and a reader waited for as long as they recurred. Recalling its layouts once would not change that. Its new opens now get an unlimited `mdsthreshold`, which Linux
+checks first, and for which mounts of ca1c134a already ask. A reclaim does not tell whether a descriptor has one.
+
 ## Memory
 
 The MDS had only a limit for each connection. The connections of relayed hosts now join an `rpc.MemoryPool`, as those of a data server do.

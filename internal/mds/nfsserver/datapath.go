@@ -1,8 +1,13 @@
 package nfsserver
 
 import (
+	"math"
+	"slices"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // maxRelayBytes limits the requests and the READ replies of all hosts whose I/O passes through the
@@ -34,6 +39,22 @@ func (c *compound) offersLayouts() bool {
 // wouldBypassTLS reports whether a layout, even an indirect one, would make a client with TLS send clear text.
 func (c *compound) wouldBypassTLS() bool {
 	return c.peer.certificate != hostcert.NoCertificate && c.profile.Has(clientstate.UsesKernelLayoutDriver)
+}
+
+// relayNewOpen adds a threshold to the attributes for a withdrawn host's OPEN. That descriptor then never
+// enters the layout code, so no recall or recovery can interrupt its flushes.
+func (c *compound) relayNewOpen(file object.FileID, attributes *nfs4.Attributes) {
+	if c.hasExecuted(nfs4.OpOpen) && c.sessions.GetDataPath(c.client) == clientstate.PathWithdrawn && c.isWriteOpen() && c.opens.RelayOpen(c.client, file, c.current.stateID) {
+		attributes.Mask.Set(nfs4.AttrMDSThreshold)
+		attributes.MDSThreshold = []nfs4.SizeThreshold{{LayoutType: nfs4.LayoutTypeFlexFiles, ReadSize: math.MaxInt64, WriteSize: math.MaxInt64}}
+	}
+}
+
+func (c *compound) isWriteOpen() bool {
+	return slices.ContainsFunc(c.operations, func(op operation) bool {
+		args, isOpen := op.args.(*nfs4.OpenArgs)
+		return isOpen && args.ShareAccess&nfs4.ShareAccessWrite != 0
+	})
 }
 
 func (c *compound) isRelayed() bool {

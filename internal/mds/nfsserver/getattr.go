@@ -70,7 +70,7 @@ func (c *compound) initializeAttributes(attributes *nfs4.Attributes, requested n
 	attributes.SupportedAttributes = supported.Subtract(privateACLAttributes).Subtract(nfs4.NewBitmap(nfs4.AttrHasUnfinishedWrites))
 	attributes.SupportedExclusiveCreate = writableAttributes.Intersect(attributes.SupportedAttributes)
 	if requested.Has(nfs4.AttrSupportedAttributes) && c.profile.Has(clientstate.UsesKernelLayoutDriver) {
-		attributes.SupportedAttributes.Set(attrMDSThreshold)
+		attributes.SupportedAttributes.Set(nfs4.AttrMDSThreshold)
 	}
 	if requested.Has(nfs4.AttrFSLayoutTypes) && !c.offersLayouts() {
 		attributes.FSLayoutTypes = nil
@@ -172,6 +172,9 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 		if err := c.recordRevealedChange(&inode); err != nil {
 			return nil, err
 		}
+	}
+	if mask.Has(nfs4.AttrMDSThreshold) {
+		c.relayNewOpen(inode.ID, &result.Attributes)
 	}
 	return result, nil
 }

@@ -43,7 +43,7 @@ func (c *compound) recordStateRecovery(client clientstate.Key, recordFile func(c
 
 // mayKeepDirtyPages reports whether a Linux host that has file open for writing can have dirty pages of it between two calls.
 func (c *compound) mayKeepDirtyPages(client clientstate.Key, file object.FileID) bool {
-	return c.sessions.GetDataPath(client) != clientstate.PathDirect || c.opens.HasMappableOpen(client, file)
+	return c.opens.MayUseLayouts(client, file) && (c.sessions.GetDataPath(client) != clientstate.PathDirect || c.opens.HasMappableOpen(client, file))
 }
 
 // recordLostFlush reports whether a compound that is rejected with NFS4ERR_BADSESSION is one that

@@ -21,7 +21,7 @@ type linuxDescriptor struct {
 
 func (c *testClient) openAsLinux(file object.FileID, access nfs4.ShareAccess) *linuxDescriptor {
 	d := &linuxDescriptor{testClient: c, testOpen: testOpen{file: file}, access: access}
-	d.sendOpen(nfs4.NewBitmap(nfs4.AttrSize, attrMDSThreshold))
+	d.sendOpen(nfs4.NewBitmap(nfs4.AttrSize, nfs4.AttrMDSThreshold))
 	return d
 }
 

@@ -12,12 +12,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-const (
-	// maxPathDepth is the highest number of components within PATH_MAX.
-	maxPathDepth = 2048
-	// attrMDSThreshold is mdsthreshold (RFC 8881 section 5.12.6). It is listed as supported for Linux, but never returned.
-	attrMDSThreshold = 68
-)
+// maxPathDepth is the highest number of components within PATH_MAX.
+const maxPathDepth = 2048
 
 func (c *compound) recordObservation(location namespace.Location) {
 	if c.profile.Has(clientstate.CachesNames) {
@@ -95,11 +91,11 @@ func (c *compound) isLinuxTruncateByName(inode *namespace.Inode, mask nfs4.Bitma
 }
 
 // isStateRecovery reports whether a Linux host restores an open that it has lost, as with its lease. A refusal would
-// be final for its descriptors. Linux asks for attrMDSThreshold only in the OPEN of a system call.
+// be final for its descriptors. Linux asks for nfs4.AttrMDSThreshold only in the OPEN of a system call.
 func (o *opening) isStateRecovery() bool {
 	return slices.ContainsFunc(o.operations[o.nextIndex:], func(following operation) bool {
 		args, isGetAttr := following.args.(*nfs4.GetAttrArgs)
-		return isGetAttr && !args.Mask.Has(attrMDSThreshold)
+		return isGetAttr && !args.Mask.Has(nfs4.AttrMDSThreshold)
 	})
 }
 
@@ -107,7 +103,7 @@ func (o *opening) isStateRecovery() bool {
 func (o *opening) isSystemCall() bool {
 	return slices.ContainsFunc(o.operations[o.nextIndex:], func(following operation) bool {
 		args, isGetAttr := following.args.(*nfs4.GetAttrArgs)
-		return isGetAttr && args.Mask.Has(attrMDSThreshold)
+		return isGetAttr && args.Mask.Has(nfs4.AttrMDSThreshold)
 	})
 }
 

@@ -35,14 +35,14 @@ type skippedFlush struct {
 	deadline time.Time
 }
 
-// ListFilesWithoutLocks returns the files that client has open for writing, unless locks order their use.
+// ListFilesWithoutLocks returns the files that client may write under a layout, unless locks order their use.
 // That holds if client has asked for a lock since its latest OPEN, or another client has the file open for writing too.
 func (t *Table) ListFilesWithoutLocks(client clientstate.Key) []object.FileID {
-	return slices.DeleteFunc(t.ListWriteOpens(client), func(id object.FileID) (isOrdered bool) {
+	return slices.DeleteFunc(t.ListWriteOpens(client), func(id object.FileID) (isOmitted bool) {
 		t.visitHolder(client, id, func(f *file, h *holder) {
-			isOrdered = h.usesLocks || f.hasOtherWriter(h)
+			isOmitted = h.countLayoutUsers() == 0 || h.usesLocks || f.hasOtherWriter(h)
 		})
-		return isOrdered
+		return isOmitted
 	})
 }
 
@@ -87,6 +87,9 @@ func (t *Table) isEmpty(f *file) bool {
 }
 
 func (t *Table) delayAccess(f *file, client clientstate.Key, flush skippedFlush) {
+	if f.holderByClient[client].countLayoutUsers() == 0 {
+		return
+	}
 	if (flush.scope == DelayAll || f.holderByClient[client].isMappable()) && t.isEmpty(f) {
 		return // Nobody writes the file, which serves only as a lock.
 	}
@@ -173,6 +176,30 @@ func (h *holder) isMappable() bool {
 	return slices.ContainsFunc(h.opens, func(o *open) bool { return o.isMappable })
 }
 
+func (h *holder) countLayoutUsers() (count int) {
+	for _, o := range h.opens {
+		count += o.layoutUserCount
+	}
+	return count
+}
+
+// RelayOpen records that the latest OPEN for writing behind stateID will use no layout. It returns false instead if another descriptor of
+// client may use one, because Linux can hang in a flush that moves to the metadata server halfway.
+func (t *Table) RelayOpen(client clientstate.Key, id object.FileID, stateID nfs4.StateID) (isRelayed bool) {
+	t.visitOpen(client, id, stateID, func(f *file, o *open) {
+		if isRelayed = o.layoutUserCount == 1 && f.holderByClient[client].countLayoutUsers() == 1; isRelayed {
+			o.layoutUserCount = 0
+		}
+	})
+	return isRelayed
+}
+
+// MayUseLayouts reports whether a flush of a file by client may ask for a layout.
+func (t *Table) MayUseLayouts(client clientstate.Key, id object.FileID) (mayUse bool) {
+	t.visitHolder(client, id, func(_ *file, h *holder) { mayUse = h.countLayoutUsers() > 0 })
+	return mayUse
+}
+
 // HasMappableOpen reports whether client may have a shared, writable mapping of a file.
 func (t *Table) HasMappableOpen(client clientstate.Key, id object.FileID) (isMappable bool) {
 	t.visitHolder(client, id, func(_ *file, h *holder) { isMappable = h.isMappable() })
@@ -190,7 +217,7 @@ func (t *Table) HasHandedOverLocks(client clientstate.Key, id object.FileID, end
 
 // IsSharedWithoutLocks reports whether another client has a file open for writing that client has not locked since its latest OPEN.
 func (t *Table) IsSharedWithoutLocks(client clientstate.Key, id object.FileID) (isShared bool) {
-	t.visitHolder(client, id, func(f *file, h *holder) { isShared = !h.usesLocks && f.hasOtherWriter(h) })
+	t.visitHolder(client, id, func(f *file, h *holder) { isShared = h.countLayoutUsers() > 0 && !h.usesLocks && f.hasOtherWriter(h) })
 	return isShared
 }
 

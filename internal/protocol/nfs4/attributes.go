@@ -55,6 +55,7 @@ const (
 	AttrMountedOnFileID          = 55
 	AttrFSLayoutTypes            = 62
 	AttrLayoutBlockSize          = 65
+	AttrMDSThreshold             = 68
 	AttrSupportedExclusiveCreate = 75
 	AttrChangeAttributeType      = 79
 	AttrModeUmask                = 81
@@ -116,54 +117,56 @@ func (v *SetTime) CodeXDR(c *xdr.Codec) {
 type Attributes struct {
 	Mask Bitmap
 
-	SupportedAttributes      Bitmap
-	Type                     FileType
-	FileHandleExpireType     uint32
-	Change                   uint64
-	Size                     uint64
-	LinkSupport              bool
-	SymlinkSupport           bool
-	NamedAttributes          bool
-	FSID                     FSID
-	UniqueHandles            bool
-	LeaseTime                uint32
-	ReadDirError             Status
-	ACL                      []acl.ACE
-	ACLSupport               uint32
-	CanSetTime               bool
-	CaseInsensitive          bool
-	CasePreserving           bool
-	ChownRestricted          bool
-	FileHandle               FileHandle
-	FileID                   uint64
-	FilesAvailable           uint64
-	FilesFree                uint64
-	FilesTotal               uint64
-	Homogeneous              bool
-	MaxFileSize              uint64
-	MaxLink                  uint32
-	MaxName                  uint32
-	MaxRead                  uint64
-	MaxWrite                 uint64
-	Mode                     uint32
-	NoTruncate               bool
-	LinkCount                uint32
-	Owner                    string
-	OwnerGroup               string
-	RawDevice                DeviceNumber
-	SpaceAvailable           uint64
-	SpaceFree                uint64
-	SpaceTotal               uint64
-	SpaceUsed                uint64
-	TimeAccess               Time
-	TimeAccessSet            SetTime
-	TimeDelta                Time
-	TimeMetadata             Time
-	TimeModify               Time
-	TimeModifySet            SetTime
-	MountedOnFileID          uint64
-	FSLayoutTypes            []LayoutType
-	LayoutBlockSize          uint32
+	SupportedAttributes  Bitmap
+	Type                 FileType
+	FileHandleExpireType uint32
+	Change               uint64
+	Size                 uint64
+	LinkSupport          bool
+	SymlinkSupport       bool
+	NamedAttributes      bool
+	FSID                 FSID
+	UniqueHandles        bool
+	LeaseTime            uint32
+	ReadDirError         Status
+	ACL                  []acl.ACE
+	ACLSupport           uint32
+	CanSetTime           bool
+	CaseInsensitive      bool
+	CasePreserving       bool
+	ChownRestricted      bool
+	FileHandle           FileHandle
+	FileID               uint64
+	FilesAvailable       uint64
+	FilesFree            uint64
+	FilesTotal           uint64
+	Homogeneous          bool
+	MaxFileSize          uint64
+	MaxLink              uint32
+	MaxName              uint32
+	MaxRead              uint64
+	MaxWrite             uint64
+	Mode                 uint32
+	NoTruncate           bool
+	LinkCount            uint32
+	Owner                string
+	OwnerGroup           string
+	RawDevice            DeviceNumber
+	SpaceAvailable       uint64
+	SpaceFree            uint64
+	SpaceTotal           uint64
+	SpaceUsed            uint64
+	TimeAccess           Time
+	TimeAccessSet        SetTime
+	TimeDelta            Time
+	TimeMetadata         Time
+	TimeModify           Time
+	TimeModifySet        SetTime
+	MountedOnFileID      uint64
+	FSLayoutTypes        []LayoutType
+	LayoutBlockSize      uint32
+	// MDSThreshold is only encoded, and so is not among KnownAttributes.
+	MDSThreshold             []SizeThreshold
 	SupportedExclusiveCreate Bitmap
 	ChangeAttributeType      uint32
 	ModeUmask                ModeUmask
@@ -292,6 +295,8 @@ func (v *Attributes) codeAttribute(c *xdr.Codec, number uint32) {
 		xdr.SliceFunc(c, &v.FSLayoutTypes, maxListLength, xdr.Uint32)
 	case AttrLayoutBlockSize:
 		xdr.Uint32(c, &v.LayoutBlockSize)
+	case AttrMDSThreshold:
+		xdr.Slice(c, &v.MDSThreshold, maxListLength)
 	case AttrSupportedExclusiveCreate:
 		v.SupportedExclusiveCreate.CodeXDR(c)
 	case AttrChangeAttributeType:
