@@ -45,6 +45,7 @@ The first design was withdrawn, because one forgotten mount option lost data wit
   so one of them must lose. The first flush that extends the file is therefore exempt: one `write` with `sync`, instead of all writes for 80 s.
 - An interrupted flush has no LAYOUTCOMMIT. Its reservation now lasts until a mirror has shown what it stored, also through a later grant.
   A writer that needs the bytes causes that query, so it no longer [waits for a stopped mirror](concurrent-linux-writers-exceed-quota.md).
+  It covers the longest mirror, which a repair can make the size. With the shortest, 2 of 65 rounds of `linux/eight-flushes-exceed-quota` exceeded the quota. The exemption was the wrong guess again.
 - An error status from the DS would also make Linux repeat the write. It was rejected, because each report would start a repair.
 
 ## A false declaration

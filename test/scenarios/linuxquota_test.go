@@ -113,6 +113,28 @@ func TestMarkOfWriteOnlyFileLastsUntilTheWriteBackIsSaved(t *testing.T) {
 	harness.WaitUntil(t, "the mark ends before its timer", func() bool { return other.TryGetSize() == nil })
 }
 
+// A repair can take the size from the longer mirror.
+func TestRefusedFlushHoldsTheQuotaOfItsLongestMirror(t *testing.T) {
+	t.Parallel()
+	for longerIndex := range 2 {
+		c := harness.Start(t, clustertest.Options{})
+		_, err := c.RunCommand("quota", "set", "/", "--bytes", "1MiB")
+		require.NoError(t, err)
+		writer, other := c.NewScriptedLinuxClient("writer").OpenFile("output"), c.NewScriptedClient("other").OpenFile("other")
+		writer.GetLayout()
+		require.EqualValues(t, 1, writeByteInQuota(t, c, writer, 0))
+		require.EqualValues(t, 1, c.WriteAsLinuxInQuota(writer.Mirrors[longerIndex], flushBytes, []byte("x")).Count)
+		require.Zero(t, writeByteInQuota(t, c, writer, mebibyte))
+		writer.ReturnLayoutWithUnsavedWrites()
+		writer.Close()
+		harness.WaitUntil(t, "the extension has a result", func() bool { return !harness.IsTemporary(other.TrySetSize(mebibyte - 1)) })
+		c.WaitUntilVerified()
+		writerSize, _ := writer.GetContentAttributes()
+		otherSize, _ := other.GetContentAttributes()
+		require.LessOrEqual(t, writerSize+otherSize, uint64(mebibyte))
+	}
+}
+
 func TestInterruptedFlushHoldsExactlyItsStoredBytesOfTheQuota(t *testing.T) {
 	t.Parallel()
 	const limitBytes = mebibyte

@@ -115,7 +115,7 @@ func (m *Manager) recallReservation(entry *filestate.Entry) {
 	}
 	writes, err := m.queryUncommittedWrites(m.ctx, entry)
 	if err == nil && len(writes.statuses) > 0 {
-		grant.InheritedSizeLimit = min(grant.InheritedSizeLimit, writes.length) // That query has fenced the earlier grants.
+		grant.InheritedSizeLimit = min(grant.InheritedSizeLimit, writes.maxLength) // That query has fenced the earlier grants.
 	}
 	// Only the synced length is charged, because a larger size would reveal the holes of a flush.
 	if err == nil && writes.syncedLength > writes.recordedSize {
@@ -135,8 +135,14 @@ func (m *Manager) chargeUncommittedFlush(entry *filestate.Entry) {
 	if !entry.Barrier.HasUncommittedFlush || !isIdle() {
 		return
 	}
-	if _, err := m.refreshInode(m.ctx, entry, unknownClient); err == nil && isIdle() {
-		entry.Barrier.HasUncommittedFlush = false
+	if _, err := m.refreshInode(m.ctx, entry, unknownClient); err != nil {
+		return
+	}
+	if writes, err := m.queryUncommittedWrites(m.ctx, entry); err == nil && isIdle() {
+		if entry.Barrier.HasUncommittedFlush = writes.maxLength > writes.recordedSize; entry.Barrier.HasUncommittedFlush {
+			revokedLimit, _ := m.pruneRevokedReservations(entry)
+			m.Namespace.LowerReservation(entry.File.ID, max(revokedLimit, writes.maxLength), writes.maxLength)
+		}
 	}
 }
 

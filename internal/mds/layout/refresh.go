@@ -120,6 +120,8 @@ type uncommittedWrites struct {
 	statuses []object.Status
 	// length is that of the shortest mirror, because Linux counts a write as done only when every mirror has it.
 	length uint64
+	// maxLength is that of the longest mirror, which a repair can make the size.
+	maxLength uint64
 	// syncedLength is length without a flush in progress, whose concurrent WRITEs leave temporary holes.
 	syncedLength uint64
 	// recordedSize is the size in the inode.
@@ -180,6 +182,7 @@ func (m *Manager) queryStatuses(ctx context.Context, queries []recovery.Fence) (
 		}
 		writes.statuses = append(writes.statuses, result.Status)
 		writes.length = min(writes.length, result.Status.Length)
+		writes.maxLength = max(writes.maxLength, result.Status.Length)
 		isWritten = isWritten || result.Status.WriteEpoch != 0
 	}
 	if !isWritten {
