@@ -28,5 +28,5 @@ The guard stores the changed ranges with their commits. Meanwhile Linux hosts wr
 
 **Cost.** A new writer that overwrites or truncates without a lock waits, now also after a DS fault or a drain. A refused write-back gives `EIO` to the call that flushed it.
 
-**What no server can order.** Two hosts that both have the file open for writing, without a lock of it, send no request that orders one's write after the other's kill.
+**What no server can order.** Two hosts that both have the file open for writing, without a lock of it, send no request that orders one's write after the other's kill, except for the release of a lock file in a recovery.
 Delaying all their writes after each recall made `linux/fallocate-beside-linux-writer-blocks-file` take 80 s.

@@ -119,7 +119,8 @@ func (c *compound) protectDirtyPages() {
 
 // protectKilledWrites follows any other recovery of client, for the files that recordStateRecovery omits.
 func (c *compound) protectKilledWrites(client clientstate.Key) {
-	if c.sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) && c.sessions.GetDataPath(client) == clientstate.PathDirect {
+	hasSyncMounts := c.sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) && c.sessions.GetDataPath(client) == clientstate.PathDirect
+	if hasSyncMounts && len(c.opens.ListWriteOpens(client)) > 0 {
 		c.sizeRefreshes.RecordOtherRecovery(time.Now(), client)
 		c.opens.DelayAccessAfterRecovery(client, openstate.DelayNewWriters, time.Now().Add(flushbarrier.WriteBackTimeout))
 	}
@@ -143,8 +144,12 @@ func (c *compound) examineUnlock(file object.FileID, stateID nfs4.StateID, byteR
 		}
 		// The lock may have guarded other files, whose next writer has them open already.
 		for _, guarded := range c.opens.ListWriteOpens(c.client) {
-			if guarded != file && c.opens.IsSharedWithoutLocks(c.client, guarded) {
+			switch {
+			case guarded == file || !c.opens.IsSharedWithoutLocks(c.client, guarded):
+			case c.mayKeepDirtyPages(c.client, guarded):
 				c.layouts.RecordReconnect(c.client, guarded)
+			default:
+				c.opens.GuardOtherWriters(c.client, guarded, time.Now().Add(flushbarrier.WriteBackTimeout))
 			}
 		}
 	}

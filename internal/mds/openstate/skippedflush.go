@@ -109,6 +109,19 @@ func (t *Table) GuardAfterReturn(client clientstate.Key, id object.FileID, deadl
 	})
 }
 
+// GuardOtherWriters is DelayAccessAfterUnlock for a file without a mapping, whose use the lock of another file may order.
+func (t *Table) GuardOtherWriters(client clientstate.Key, id object.FileID, deadline time.Time) {
+	t.visitHolder(client, id, func(f *file, h *holder) {
+		t.delayAccess(f, client, skippedFlush{DelayNewWriters, deadline})
+		for _, other := range f.holderByClient {
+			if other != h && other.getAccess()&ShareWrite != 0 {
+				mustWait := slices.ContainsFunc(other.opens, func(o *open) bool { return o.access&ShareWrite != 0 && !o.isAppender })
+				t.observer.GuardFile(id, client, other.client, mustWait, deadline)
+			}
+		}
+	})
+}
+
 func (f *file) removeEndedFlushes() {
 	maps.DeleteFunc(f.skippedFlushes, func(writer clientstate.Key, flush skippedFlush) bool {
 		h := f.holderByClient[writer]
@@ -141,6 +154,36 @@ func (f *file) isOpenDelayed(client clientstate.Key, access Share) bool {
 	return f.hasSkippedFlush(client, func(writer clientstate.Key, scope DelayScope) bool {
 		return (access&ShareWrite != 0 || scope >= DelayReaders) && f.mayHaveConfirmedPages(writer)
 	})
+}
+
+// delayedCallLifetime exceeds the interval at which a client repeats a delayed OPEN.
+const delayedCallLifetime = time.Minute
+
+// delayedCall identifies the repetitions of one call's OPEN.
+type delayedCall struct {
+	client clientstate.Key
+	owner  string
+}
+
+// isRequestDelayed is isOpenDelayed, but ignores the flushes that were skipped after the call had begun, if its owner identifies it.
+// It would otherwise wait for as long as the recoveries recur.
+func (f *file) isRequestDelayed(request OpenRequest) bool {
+	if !f.isOpenDelayed(request.Client, request.Access) {
+		return false
+	}
+	if !request.HasUniqueOwner {
+		return true
+	}
+	maps.DeleteFunc(f.deadlineByCall, func(_ delayedCall, deadline time.Time) bool { return time.Since(deadline) > delayedCallLifetime })
+	call := delayedCall{request.Client, request.Owner}
+	if _, isRepeated := f.deadlineByCall[call]; !isRepeated {
+		if f.deadlineByCall == nil {
+			f.deadlineByCall = map[delayedCall]time.Time{}
+		}
+		latest := slices.MaxFunc(slices.Collect(maps.Values(f.skippedFlushes)), func(a, b skippedFlush) int { return a.deadline.Compare(b.deadline) })
+		f.deadlineByCall[call] = latest.deadline
+	}
+	return time.Now().Before(f.deadlineByCall[call])
 }
 
 // isAnonymousAccessDelayed is isOpenDelayed for a call that no guard can precede.

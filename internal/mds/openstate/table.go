@@ -126,6 +126,7 @@ type file struct {
 	writerGeneration uint64
 	reservations     []*lockReservation
 	skippedFlushes   map[clientstate.Key]skippedFlush
+	deadlineByCall   map[delayedCall]time.Time
 	expiredLocks     map[clientstate.Identity][]rangelock.Lock
 }
 

@@ -24,7 +24,7 @@ func (t *Tracker) GuardFile(entry *filestate.Entry, host, successor clientstate.
 		guard.Waiters = append(guard.Waiters, successor)
 	}
 	t.Records.StoreGuard(entry.File.ID, host, guard)
-	if entry.File.IsHeldBy(successor) && entry.File.Intent.SavesWithoutCommit {
+	if !mustWait && entry.File.IsHeldBy(successor) && entry.File.Intent.SavesWithoutCommit {
 		t.RecordChange(entry, successor, 0, object.MaxLength) // Its layout reveals no ranges.
 	}
 }

@@ -1,0 +1,34 @@
+package openstate
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+func (fakeEnvironment) HasUnfinishedWrites(object.FileID) bool { return true }
+
+func TestOpenWaitsOnlyForEarlierRecoveriesIfItsOwnerIsUnique(t *testing.T) {
+	table := loadTable(t, metastoretest.NewLeader(t), fakeEnvironment{})
+	_, err := table.Open(OpenRequest{Client: holderKey, File: testFile, Access: ShareBoth})
+	require.NoError(t, err)
+	checkOpen := func(owner string, isUnique bool) error {
+		return table.CheckOpen(OpenRequest{Client: contenderKey, File: testFile, Access: ShareRead, Owner: owner, HasUniqueOwner: isUnique})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		table.DelayAccessAfterRecovery(holderKey, DelayReaders, time.Now().Add(time.Second))
+		require.ErrorIs(t, checkOpen("early", true), nfs4.ErrDelay)
+		require.ErrorIs(t, checkOpen("shared", false), nfs4.ErrDelay)
+		table.DelayAccessAfterRecovery(holderKey, DelayReaders, time.Now().Add(time.Minute))
+		time.Sleep(2 * time.Second)
+		require.NoError(t, checkOpen("early", true))
+		require.ErrorIs(t, checkOpen("late", true), nfs4.ErrDelay)
+		require.ErrorIs(t, checkOpen("shared", false), nfs4.ErrDelay)
+	})
+}
