@@ -53,6 +53,9 @@ A child's `stat` had lowered the size and slept for the last page. It zeroed tha
 Beside a cached writer, only a SETATTR now lowers the size, because it holds the inode's lock until it has zeroed the page. If a deadlock needs the `stat` after all,
 the next SETATTR waits for it, and a WRITE that has only zeros in those bytes gets `EINTR`.
 
+Linux 7.3 then passed 28 of 28 runs, but 6.1 and 6.12 still failed 2 of 12. Their readers sleep for a write's last page while they hold the earlier ones, which a
+push could have dropped and a fill padded again. On those kernels, such a drop now borrows the inode's lock.
+
 ## Untraced appends after `O_TRUNC`
 
 The WRITE of such an append equals that of `echo >` byte for byte, so one of the two must get an error when hosts race. Both now get `EINTR`, as without `O_TRUNC`.

@@ -87,7 +87,8 @@ func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVers
 	case version.Kind == coherence.PushResizeConfirmation && n.hasLocalResize(), version.Kind == coherence.PushGrantConfirmation && n.hasLocalChange():
 		return false
 	case version.Kind != coherence.PushChange:
-		return n.pushes.isPending(version.Change)
+		// A local truncate holds the lock that a raise needs, and waits for the one that the other host's fsync holds.
+		return n.pushes.isPending(version.Change) && (!n.isTruncating.Load() || !n.hasCachedWriter(nil))
 	}
 	// The other files share the mount's one callback.
 	ctx, cancel := context.WithTimeout(ctx, coherence.PushTimeout/2)
@@ -230,6 +231,14 @@ func (fs *fileSystem) publishChange(ctx context.Context, n *node, changed byteRa
 	previous := n.pages.getSizes()
 	if err := fs.updateKernelCache(ctx, n, nil, ignoreChanges); err != nil {
 		return err
+	}
+	if fs.connection.ReadersSleepWithPages() && !n.mayOnlyBeMapped() {
+		// See errDropNeedsInodeLock.
+		_, release, err := fs.excludeCachedAppends(ctx, n, nil, true)
+		if err != nil {
+			return err
+		}
+		defer release()
 	}
 	// The raise has dealt with the appended bytes.
 	changed = changed.intersect(byteRange{0, previous.max})
