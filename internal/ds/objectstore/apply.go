@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -30,22 +31,31 @@ func (s *Store) appendAndApply(entry objectEntry, r *record, parts [][]byte) (ob
 		return entry, 0, err
 	}
 	s.tailBytes.Add(int64(1+len(r.checksums)) * blockSize)
+	if s.isHybrid() {
+		s.space.fast.addStagedBytes(int64(len(r.getFrameChecksums())) * blockSize)
+	}
 	// A failure here has stopped the store, so no checkpoint stores a partial change.
 	entry, err = s.applyRecord(entry, r, dataStart)
-	return entry, dataStart, err
+	return entry, cmp.Or(r.extentStart, dataStart), err
 }
 
-// applyRecord changes the index and the space map. Replay uses it too.
-func (s *Store) applyRecord(previous objectEntry, r *record, dataStart location) (objectEntry, error) {
+// applyRecord changes the index and the space map. Replay uses it too. position is where the frame has, or would have, the data of r.
+func (s *Store) applyRecord(previous objectEntry, r *record, position location) (objectEntry, error) {
 	if r.isServiceState {
 		state := slices.Clone(r.serviceState)
 		s.serviceState.Store(&state)
 		return previous, nil
 	}
+	dataStart := cmp.Or(r.extentStart, position)
+	if r.extentStart != 0 {
+		if err := s.claimExtent(r); err != nil {
+			return previous, err
+		}
+	}
 	if r.link.kind == linkMovedBlocks {
 		return previous, s.applyBlockChanges(r, dataStart, nil)
 	}
-	if err := s.updateUndoLog(previous.header, r, dataStart); err != nil {
+	if err := s.updateUndoLog(previous.header, r, position); err != nil {
 		return previous, err
 	}
 	entry := objectEntry{header: r.header, summary: previous.summary}

@@ -21,6 +21,13 @@ type blockMove struct {
 	block   uint64
 	pointer blockPointer
 	content []byte
+	// destination, unless it is zero, has a verified copy in an extent.
+	destination location
+}
+
+// isFollowedBy reports whether one record can move next after b.
+func (b blockMove) isFollowedBy(next blockMove) bool {
+	return next.block == b.block+1 && (next.destination == b.destination+1 || next.destination|b.destination == 0)
 }
 
 // pageMove holds the blocks to move of one page, in order.
@@ -29,7 +36,7 @@ type pageMove struct {
 	blocks []blockMove
 }
 
-// blockMover copies live blocks to the head of the log. It reads them in log order, and
+// blockMover copies live blocks to the head of the log, or in a hybrid store to extents. It reads them in log order, and
 // writes them in object order, so that consecutive blocks of an object become one extent.
 //
 // It reads without a lock. Locations are never reused, so a block that still has the same
@@ -175,13 +182,20 @@ func (m *blockMover) readBlocks(ctx context.Context, segment segmentID, blocks [
 }
 
 func (m *blockMover) writeBatch(ctx context.Context, batch []pageMove) error {
+	if m.store.isHybrid() {
+		extents, err := m.store.prewriteBatch(batch)
+		if err != nil {
+			return err
+		}
+		defer m.store.extents.releaseExtents(extents)
+	}
 	unsyncedCount := 0
 	for _, move := range batch {
 		if err := m.store.commitMove(move); err != nil {
 			return err
 		}
 		// The log is durable in order, so a client's sync waits for every queued move.
-		if unsyncedCount += len(move.blocks); unsyncedCount >= maxRecordBlocks && !m.store.space.getTotals().isLow() {
+		if unsyncedCount += len(move.blocks); unsyncedCount >= maxRecordBlocks && !m.store.isHybrid() && !m.store.space.getTotals().isLow() {
 			unsyncedCount = 0
 			if err := m.store.Sync(); err != nil {
 				return err
@@ -250,9 +264,10 @@ func (o *lockedObject) moveVersion(move pageMove, template record) (failures []b
 	}
 	for len(live) > 0 {
 		r := template
-		r.firstBlock = live[0].block
+		r.firstBlock, r.extentStart = live[0].block, live[0].destination
 		var parts [][]byte
-		for ; len(live) > 0 && live[0].block == r.firstBlock+uint64(len(parts)); live = live[1:] {
+		for isInRun := true; isInRun; live = live[1:] {
+			isInRun = len(live) > 1 && live[0].isFollowedBy(live[1])
 			r.checksums = append(r.checksums, live[0].pointer.checksum)
 			parts = append(parts, live[0].content)
 		}

@@ -96,7 +96,7 @@ func (s *Store) advanceCheckpoint() error {
 	if err := s.log.sync(); err != nil {
 		return err
 	}
-	backupBytes, err := s.backup.writeSnapshot(snapshot, getBackupValue)
+	backupBytes, err := s.backup.writeSnapshot(snapshot, s.getBackupValue)
 	if err != nil {
 		return err
 	}
@@ -128,13 +128,15 @@ func (s *Store) hasFreeableSpace() bool {
 }
 
 // needsCompactFiles reports whether returning space matters more than write speed.
-func (s *Store) needsCompactFiles() bool { return s.isIdle() || s.space.getTotals().isLow() }
+func (s *Store) needsCompactFiles() bool {
+	return s.isIdle() || s.space.getTotals().isLow() || s.isHybrid() && s.space.fast.isFull()
+}
 
 func (s *Store) isIdle() bool { return s.idleTickCount.Load() >= idleTickThreshold }
 
 // measureDisk treats a file system that reports no size as unlimited.
-func (s *Store) measureDisk() (vfs.DiskUsage, error) {
-	disk, err := s.config.FileSystem.GetDiskUsage(s.config.Directory)
+func (s *Store) measureDisk(directory string) (vfs.DiskUsage, error) {
+	disk, err := s.config.FileSystem.GetDiskUsage(directory)
 	if errors.Is(err, vfs.ErrUnsupported) {
 		return vfs.DiskUsage{TotalBytes: math.MaxInt64, AvailBytes: math.MaxInt64}, nil
 	}
@@ -145,9 +147,13 @@ func (s *Store) refreshDiskUsage() error {
 	allocatedBytes := s.space.getAllocatedBytes()
 	// The file system does not yet know of the queued data.
 	queuedBytes := uint64(s.log.queue.getUsedBytes())
-	disk, err := s.measureDisk()
+	stagedBytes, err := s.refreshFastSpace()
+	if err != nil {
+		return err
+	}
+	disk, err := s.measureDisk(s.config.Directory)
 	if err == nil {
-		disk.AvailBytes = subtractSaturating(disk.AvailBytes, queuedBytes)
+		disk.AvailBytes = subtractSaturating(disk.AvailBytes, queuedBytes+stagedBytes)
 		s.space.setMeasurement(disk, allocatedBytes)
 	}
 	return err
@@ -173,7 +179,7 @@ func (s *Store) runCheckpoints(ctx context.Context) error {
 				}
 			}
 			previousSequence = sequence
-			if err := errors.Join(s.files.checkPresence(), s.refreshDiskUsage(), s.growReserve(), s.refreshDamagedObjects()); err != nil {
+			if err := errors.Join(s.files.checkPresence(), s.refreshDiskUsage(), s.growReserve(), s.createFastReserve(), s.refreshDamagedObjects()); err != nil {
 				return err
 			}
 		}

@@ -86,19 +86,24 @@ func (o *lockedObject) setFamily(root object.ID) error {
 	return o.replaceHeader(header)
 }
 
-// scrubPageGroup is scrubPage for each object that can have a page of the group. It searches
-// all objects for the members of a family, because only damage leads here.
-func (s *Store) scrubPageGroup(reference pageReference) error {
-	ids := []object.ID{reference.object}
-	isFamily, err := s.hasPageGroups(reference.object)
+// listMembers returns root and the other objects in its family. It searches all objects, because only damage leads here.
+func (s *Store) listMembers(root object.ID) ([]object.ID, error) {
+	ids := []object.ID{root}
+	isFamily, err := s.hasPageGroups(root)
 	if isFamily {
 		err = scanTable(s.index, objectTable, decodeObjectEntry, func(key indexKey, entry objectEntry) bool {
-			if entry.header.family == reference.object && key.getObject() != reference.object {
+			if entry.header.family == root && key.getObject() != root {
 				ids = append(ids, key.getObject())
 			}
 			return true
 		})
 	}
+	return ids, err
+}
+
+// scrubPageGroup is scrubPage for each object that can have a page of the group.
+func (s *Store) scrubPageGroup(reference pageReference) error {
+	ids, err := s.listMembers(reference.object)
 	for ; len(ids) > 0 && err == nil; ids = ids[1:] {
 		_, err = s.scrubPage(ids[0], reference.page)
 	}

@@ -90,12 +90,13 @@ func (m *modelTest) copyIntoFamily(source, target object.ID, model modelObject) 
 	m.addObject(target, modelObject{contentByBlock: model.contentByBlock, state: fencing.State{Presence: fencing.Present, Length: model.state.Length}})
 }
 
-func TestClonesMatchModelAcrossCrashesAndRebuilds(t *testing.T) {
+func TestClonesAndHybridStoresMatchModelAcrossCrashes(t *testing.T) {
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModelTest(t, seed)
 			for step := range 200 {
+				m.isHybrid = seed%2 == 1 && step > 30
 				source, target := m.ids[m.random.IntN(len(m.ids))], object.ID{File: object.FileID(100 + step), Serial: 1}
 				switch choice := m.random.IntN(100); {
 				case choice < 8:
@@ -105,7 +106,8 @@ func TestClonesMatchModelAcrossCrashesAndRebuilds(t *testing.T) {
 				case choice < 14:
 					require.NoError(t, m.store.log.startSegment())
 					head, _ := m.store.log.getPosition()
-					require.NoError(t, m.store.emptySegment(t.Context(), segmentID(m.random.Uint64N(uint64(head.getSegment())))))
+					segments := m.store.space.listSegments()
+					require.NoError(t, m.store.emptySegment(t.Context(), min(head.getSegment()-1, segments[m.random.IntN(len(segments))])))
 				default:
 					m.runRandomOperation()
 				}

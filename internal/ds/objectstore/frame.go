@@ -58,7 +58,7 @@ type frameHeader struct {
 func (h *frameHeader) countBlocks() uint64 {
 	blockCount := uint64(1)
 	for i := range h.records {
-		blockCount += uint64(len(h.records[i].checksums))
+		blockCount += uint64(len(h.records[i].getFrameChecksums()))
 	}
 	return blockCount
 }

@@ -36,7 +36,8 @@ func (l holeList) countBlocks() (count holeCount) {
 func (s *Store) planHoles(segment segmentID) bool {
 	usage, _ := s.space.getUsage(segment)
 	// A store with free space cleans only sparse segments, which is cheap and keeps that space contiguous.
-	if s.hasPunchFailed.Load() || !s.space.getTotals().isLow() || usage.isAlmostEmpty() {
+	// An extent segment has no frame headers, which findHoles needs.
+	if s.hasPunchFailed.Load() || s.isHybrid() || !s.space.getTotals().isLow() || usage.isAlmostEmpty() {
 		return false
 	}
 	// Reading the headers of small frames would read the whole segment, and find no room for a hole.

@@ -16,7 +16,10 @@ import (
 // is complete whenever its checkpoint is not the older one.
 
 // getBackupValue returns what the backup stores for value, or nil.
-func getBackupValue(value indexValue) indexValue {
+func (s *Store) getBackupValue(value indexValue) indexValue {
+	if s.isHybrid() {
+		return value // Its log does not keep the records of live blocks.
+	}
 	switch value.(type) {
 	case pageList, undoEntry:
 		return nil
@@ -30,8 +33,13 @@ func getBackupValue(value indexValue) indexValue {
 // openBackup opens the backup of an index whose checkpoint is at head. It
 // replaces a backup that is absent, damaged or older.
 func (s *Store) openBackup(head location) (err error) {
-	s.backup, _, err = s.openCheckedIndex(backupName, openExisting, head)
+	var checkpoint checkpointState
+	s.backup, checkpoint, err = s.openCheckedIndex(backupName, openExisting, head)
+	s.initialBackupSequence = checkpoint.sequence
 	if !errors.Is(err, ErrIndexDamaged) {
+		return err
+	}
+	if err := s.requestDeviceCheck(); err != nil {
 		return err
 	}
 	s.backup, err = s.createIndex(backupName, s.copyIndexToBackup)
@@ -39,6 +47,9 @@ func (s *Store) openBackup(head location) (err error) {
 }
 
 func (s *Store) copyIndexToBackup(backup *index) error {
+	if s.isHybrid() {
+		return s.index.copyAllTables(backup)
+	}
 	var candidatePages []indexKey
 	err := errors.Join(
 		copyTable(s.index, backup, checkpointTable, decodeCheckpointState),
@@ -66,7 +77,7 @@ func (s *Store) copyIndexToBackup(backup *index) error {
 	}
 	for _, key := range candidatePages {
 		found, _, err := getValue(s.index, key, decodePage)
-		if err == nil && found != nil && getBackupValue(found) != nil {
+		if err == nil && found != nil && s.getBackupValue(found) != nil {
 			backup.setValue(key, found)
 			err = backup.limitChanges()
 		}
@@ -75,6 +86,22 @@ func (s *Store) copyIndexToBackup(backup *index) error {
 		}
 	}
 	return nil
+}
+
+// encodedValue is a value of any table.
+type encodedValue []byte
+
+func (v encodedValue) appendEncoding(buffer []byte) []byte { return append(buffer, v...) }
+
+func (x *index) copyAllTables(target *index) (err error) {
+	decodeAny := func(d *decoder) encodedValue {
+		target.changedBytes.Add(int64(len(d.remaining)))
+		return slices.Clone(d.readBytes(uint64(len(d.remaining))))
+	}
+	for t := table('a'); t <= 'z' && err == nil; t++ {
+		err = copyTable(x, target, t, decodeAny)
+	}
+	return err
 }
 
 func copyTable[V indexValue](source, target *index, t table, decode func(*decoder) V) error {

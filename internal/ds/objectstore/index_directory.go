@@ -3,6 +3,7 @@ package objectstore
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
@@ -18,6 +19,9 @@ const (
 )
 
 func (s *Store) getPath(name string) string {
+	if database, _, _ := strings.Cut(name, "."); database == indexName {
+		return s.config.FileSystem.PathJoin(s.GetFastDirectory(), name)
+	}
 	return s.config.FileSystem.PathJoin(s.config.Directory, name)
 }
 
@@ -73,7 +77,7 @@ func (s *Store) renameIndex(oldName, newName string) error {
 	if err := fileSystem.Rename(s.getPath(oldName), s.getPath(newName)); err != nil {
 		return err
 	}
-	return durabledir.Sync(fileSystem, s.config.Directory)
+	return durabledir.Sync(fileSystem, fileSystem.PathDir(s.getPath(newName)))
 }
 
 // closeIndex renames a damaged database, so that the next Open replaces it.

@@ -106,7 +106,10 @@ func (l *writeLog) appendRecord(r *record, parts [][]byte) (location, error) {
 	// Most records fit, and a whole block here would grow the stack of every request.
 	var scratch [256]byte
 	encoded := r.appendEncoding(scratch[:0])
-	blockCount := len(r.checksums)
+	blockCount := len(r.getFrameChecksums())
+	if blockCount == 0 {
+		parts = nil
+	}
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -111,6 +113,8 @@ type modelTest struct {
 	fileSystem    *vfs.MemFS
 	store         *Store
 	ids           []object.ID
+	// isHybrid applies from the next restart on.
+	isHybrid bool
 	// history holds the states since the last sync. A crash must keep one of them.
 	history        []modelState
 	syncedSequence uint64
@@ -271,9 +275,15 @@ func (m *modelTest) restartStore(isCrash bool) {
 	}
 	require.NoError(m, m.store.Close())
 	if choice := m.rebuildRandom.IntN(4); choice < 2 {
-		removeDatabases(m, m.fileSystem, []string{indexName, backupName}[choice])
+		removed := m.store.getPath([]string{indexName, backupName}[choice])
+		require.NoError(m, m.fileSystem.RemoveAll(removed))
+		require.NoError(m, durabledir.Sync(m.fileSystem, path.Dir(removed)))
 	}
-	m.store = openStore(m, makeConfig(m.fileSystem))
+	config := makeConfig(m.fileSystem)
+	if m.isHybrid {
+		config = makeHybridConfig(m, m.fileSystem)
+	}
+	m.store = openStore(m, config)
 	require.GreaterOrEqual(m, m.store.GetBootSequence(), m.syncedSequence)
 	ids := slices.Collect(maps.Keys(m.getState()))
 	index := slices.IndexFunc(m.history, func(state modelState) bool { return m.matchesState(state, ids) })

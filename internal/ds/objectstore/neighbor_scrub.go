@@ -20,7 +20,7 @@ func (s *Store) addDamagedSegment(segment segmentID) {
 	}
 	marker, err := s.config.FileSystem.Create(s.files.getPath(segment)+damagedSegmentSuffix, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(marker.Close(), durabledir.Sync(s.config.FileSystem, s.files.directory))
+		err = errors.Join(marker.Close(), durabledir.Sync(s.config.FileSystem, s.files.getDirectory(segment)))
 	}
 	if err != nil {
 		s.config.Logger.Warn("the check of a damaged segment will not survive a restart", "segment", segment, "error", err)
@@ -28,7 +28,7 @@ func (s *Store) addDamagedSegment(segment segmentID) {
 }
 
 func (s *Store) loadDamagedSegments() error {
-	segments, err := s.files.listFiles(damagedSegmentSuffix)
+	segments, err := s.files.listAllFiles(damagedSegmentSuffix)
 	for _, segment := range segments {
 		s.damagedSegments.Store(segment, nil)
 	}
@@ -63,6 +63,9 @@ func (s *Store) runNeighborScrubs(ctx context.Context) {
 func (s *Store) scrubSegment(ctx context.Context, segment segmentID) error {
 	// An unreadable frame shows as live blocks that were not found.
 	pages, _ := s.scanPageList(segment, ctx.Err)
+	if len(pages) == 0 {
+		pages, _ = s.readPageList(segment) // An extent segment has no frames.
+	}
 	foundCount := 0
 	for _, reference := range pages.sortUnique() {
 		blockCount, err := s.scrubPageOfSegment(reference, segment)

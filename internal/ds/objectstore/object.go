@@ -58,6 +58,8 @@ type lockedObject struct {
 	entry      objectEntry
 	// isImmediate makes operations return ErrWouldWait instead of waiting.
 	isImmediate bool
+	// prewritten has data of the current write.
+	prewritten []*extent
 }
 
 // hashObject uses Fibonacci hashing, so callers take the high bits.
@@ -131,7 +133,14 @@ func (o *lockedObject) unlock() {
 }
 
 // commitRecord logs and applies r, and returns the location of its data blocks.
-func (o *lockedObject) commitRecord(r record, parts ...[]byte) (dataStart location, err error) {
+func (o *lockedObject) commitRecord(r record, parts ...[]byte) (location, error) {
+	if o.store.isHybrid() && len(r.getFrameChecksums()) > 0 {
+		return o.commitHybridRecord(r, parts)
+	}
+	return o.appendRecord(r, parts)
+}
+
+func (o *lockedObject) appendRecord(r record, parts [][]byte) (dataStart location, err error) {
 	r.object = o.id
 	if o.isImmediate {
 		o.entry, dataStart, err = o.store.tryCommitRecord(o.entry, &r, parts...)

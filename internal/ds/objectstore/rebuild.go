@@ -15,6 +15,15 @@ func (s *Store) writeRollbackMarker() error {
 	return durabledir.ReplaceLockedFile(s.config.FileSystem, s.getPath(rollbackMarkerName), nil)
 }
 
+// markRolledBack logs reason, and makes the store an old disk unless it is one already.
+func (s *Store) markRolledBack(reason string, attributes ...any) error {
+	if s.isRolledBack.Swap(true) {
+		return nil
+	}
+	s.config.Logger.Error(reason+"; the store will be treated as an old disk", attributes...)
+	return s.writeRollbackMarker()
+}
+
 // rebuilder makes a new index in two steps. It replays the frame headers of the
 // remaining segments, which finds every live block. Then it applies the changes
 // of the removed segments, by comparing each object with a reference.

@@ -90,8 +90,12 @@ func (s *Store) reclaimSpace(ctx context.Context, cleaner *cleaner) (hasMoreWork
 			return false, err
 		}
 	}
+	hasDestaged, err := cleaner.destageIfDue(ctx)
+	if err != nil {
+		return false, err
+	}
 	cleanedCount, err := cleaner.cleanSparseSegments(ctx)
-	return len(deleted) == maxObjectsPerRound || len(expired) == maxObjectsPerRound || cleanedCount > 0, err
+	return hasDestaged || len(deleted) == maxObjectsPerRound || len(expired) == maxObjectsPerRound || cleanedCount > 0, err
 }
 
 // removeGarbage removes some pages of a deleted object, which has none before
@@ -159,9 +163,13 @@ type cleaner struct {
 	skipped map[segmentID]struct{}
 	// nextSearch limits the share of time spent on searching a large space map.
 	nextSearch time.Time
+	// destageTime is the start of the latest destaging.
+	destageTime time.Time
 }
 
-func newCleaner(s *Store) *cleaner { return &cleaner{store: s, skipped: map[segmentID]struct{}{}} }
+func newCleaner(s *Store) *cleaner {
+	return &cleaner{store: s, skipped: map[segmentID]struct{}{}, destageTime: time.Now()}
+}
 
 // selectCleaningThreshold raises a busy store's threshold gradually as its space
 // runs out, because a segment that is cleaned later has fewer blocks to move.
@@ -192,7 +200,8 @@ func selectMaxDeadFraction(totals spaceTotals, isIdle bool) float64 {
 // selectSegments returns the candidates of one round in order, and how many of them to clean.
 func (s *Store) selectSegments(threshold float64) (candidates []sparseSegment, maxCleanedCount int) {
 	totals := s.space.getTotals()
-	end := location(s.log.writtenEnd.Load()).getSegment()
+	// Destaging empties the fast segments.
+	end := min(location(s.log.writtenEnd.Load()).getSegment(), firstFastSegment)
 	candidates = s.space.listSparseSegments(end, threshold, selectMaxDeadFraction(totals, s.isIdle()))
 	if len(candidates) == 0 || s.isIdle() || totals.getBusyHeadroom() == 1 {
 		return candidates, maxSegmentsPerRound
@@ -244,6 +253,11 @@ func (c *cleaner) releaseHead(threshold float64) error {
 	s := c.store
 	if err := s.files.removeRecycledFiles(); err != nil {
 		return err
+	}
+	if s.isHybrid() {
+		if err := s.extents.releaseSparseSegment(threshold); err != nil {
+			return err
+		}
 	}
 	head, _ := s.log.getPosition()
 	usage, _ := s.space.getUsage(head.getSegment())

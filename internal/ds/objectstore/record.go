@@ -53,6 +53,8 @@ type record struct {
 	// checksums has one entry for each data block, from firstBlock on.
 	firstBlock uint64
 	checksums  []uint64
+	// extentStart, unless it is zero, is the location of the data blocks, which are then not in the frame.
+	extentStart location
 	// unwrittenBytes leave the object's written ranges, and writtenBytes join them.
 	unwrittenBytes span
 	writtenBytes   span
@@ -73,16 +75,29 @@ const (
 	serviceStateRecordKind
 	unreadableRecordKind
 	linkRecordKind
+	// extentRecordKind has the fields of linkRecordKind, and then extentStart.
+	extentRecordKind
 )
+
+// getFrameChecksums returns those of the data blocks in the record's frame.
+func (r *record) getFrameChecksums() []uint64 {
+	if r.extentStart != 0 {
+		return nil
+	}
+	return r.checksums
+}
 
 func (r *record) appendEncoding(buffer []byte) []byte {
 	if r.isServiceState {
 		return append(appendIntegers(buffer, serviceStateRecordKind, uint64(len(r.serviceState))), r.serviceState...)
 	}
 	kind := uint64(objectRecordKind)
-	if r.isUnreadable {
+	switch {
+	case r.isUnreadable:
 		kind = unreadableRecordKind
-	} else if r.link.kind != linkNone {
+	case r.extentStart != 0:
+		kind = extentRecordKind
+	case r.link.kind != linkNone:
 		kind = linkRecordKind
 	}
 	buffer = appendIntegers(buffer, kind, uint64(r.object.File), uint64(r.object.Serial), uint64(r.watermark))
@@ -94,15 +109,18 @@ func (r *record) appendEncoding(buffer []byte) []byte {
 	for _, checksum := range r.checksums {
 		buffer = binary.LittleEndian.AppendUint64(buffer, checksum)
 	}
-	if kind == linkRecordKind {
+	if kind >= linkRecordKind {
 		buffer = r.link.appendEncoding(buffer)
+	}
+	if kind == extentRecordKind {
+		buffer = appendIntegers(buffer, uint64(r.extentStart))
 	}
 	return buffer
 }
 
 // decodeRecord returns a record that does not alias the input.
 func decodeRecord(d *decoder) record {
-	kind := d.readBoundedInteger(linkRecordKind)
+	kind := d.readBoundedInteger(extentRecordKind)
 	if kind == serviceStateRecordKind {
 		state := d.readBytes(d.readBoundedInteger(MaxServiceStateBytes))
 		return record{isServiceState: true, serviceState: append([]byte(nil), state...)}
@@ -121,8 +139,11 @@ func decodeRecord(d *decoder) record {
 	for range d.readBoundedInteger(min(maxRecordBlocks, maxBlockCount-r.firstBlock)) {
 		r.checksums = append(r.checksums, d.readWord())
 	}
-	if kind == linkRecordKind {
+	if kind >= linkRecordKind {
 		r.link = decodeLink(d)
+	}
+	if kind == extentRecordKind {
+		r.extentStart = location(d.readInteger())
 	}
 	return r
 }

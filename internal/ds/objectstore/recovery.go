@@ -19,7 +19,7 @@ func (s *Store) recoverState() error {
 	meter := &diskMeter{FS: s.config.FileSystem}
 	s.config.FileSystem = meter
 	fileSystem, directory := s.config.FileSystem, s.config.Directory
-	s.files = newSegmentFiles(meter, fileSystem.PathJoin(directory, "segments"))
+	s.files = newSegmentFiles(meter, fileSystem.PathJoin(directory, segmentsName))
 	if expected := s.config.ExpectedID; expected != 0 {
 		if found, err := readSuperblock(fileSystem, directory); err != nil {
 			return fmt.Errorf("store %016x is no longer accessible: %w", expected, err)
@@ -42,6 +42,20 @@ func (s *Store) recoverState() error {
 	if err != nil {
 		return err
 	}
+	if err := s.loadSuperblock(segments); err != nil {
+		return err
+	}
+	if err := s.openFastDirectory(); err != nil {
+		return err
+	}
+	return s.recoverLog()
+}
+
+func (s *Store) recoverLog() error {
+	segments, err := s.files.listSegments()
+	if err != nil {
+		return err
+	}
 	checkpoint, err := s.loadCheckpoint(segments)
 	if err != nil {
 		return err
@@ -58,20 +72,32 @@ func (s *Store) recoverState() error {
 	s.bootSequence = checkpoint.sequence + uint64(len(tail))
 
 	head := segmentID(1)
-	if len(segments) > 0 {
-		head = segments[len(segments)-1] + 1
-	}
-	for _, segment := range [...]segmentID{head, head + 1} {
-		if err := s.files.createFile(segment); err != nil {
-			return err
+	if s.isHybrid() {
+		if s.bootSequence < s.initialBackupSequence {
+			return s.index.fail(fmt.Errorf("the log ends at frame %d, before frame %d of the backup: %w", s.bootSequence, s.initialBackupSequence, ErrCorrupt))
 		}
+		head = max(firstFastSegment, checkpoint.head.getSegment()+1)
+	}
+	if len(segments) > 0 {
+		head = max(head, segments[len(segments)-1]+1)
+	}
+	if err := s.files.createFirstFiles(head); err != nil {
+		return err
 	}
 	s.log = startWriteLog(s, makeLocation(head, 0), s.bootSequence)
+	if err := s.checkLatestExtent(tail); err != nil {
+		return err
+	}
 	if err := s.writeCheckpoint(); err != nil {
 		return err
 	}
 	if err := s.writeSuperblockCopy(makeLocation(head, 0)); err != nil {
 		return err
+	}
+	if s.isHybrid() {
+		if err := s.recoverDevices(segments); err != nil {
+			return err
+		}
 	}
 	if err := s.removeUnusedSpace(segments, checkpoint.head.getSegment()); err != nil {
 		return err
@@ -88,12 +114,9 @@ func (s *Store) recoverState() error {
 	return err
 }
 
-// loadCheckpoint opens the superblock, the index and the space map. A new store has the zero checkpoint.
+// loadCheckpoint opens the index and the space map. A new store has the zero checkpoint.
 func (s *Store) loadCheckpoint(segments []segmentID) (checkpoint checkpointState, err error) {
-	if err := s.loadSuperblock(segments); err != nil {
-		return checkpoint, err
-	}
-	disk, err := s.measureDisk()
+	disk, err := s.measureDisk(s.config.Directory)
 	if err != nil {
 		return checkpoint, err
 	}
@@ -129,7 +152,10 @@ func (s *Store) openIndexes(segments []segmentID) (checkpoint checkpointState, e
 		return checkpoint, errors.Join(err, durabledir.Sync(s.config.FileSystem, s.config.Directory))
 	}
 	s.index, checkpoint, err = s.openCheckedIndex(indexName, openExisting, s.superblock.checkpoint)
-	if errors.Is(err, ErrIndexDamaged) {
+	if errors.Is(err, ErrIndexDamaged) && s.isHybrid() {
+		s.config.Logger.Error("restoring the index from its backup", "cause", err)
+		checkpoint, err = s.restoreIndex()
+	} else if errors.Is(err, ErrIndexDamaged) {
 		s.config.Logger.Error("rebuilding the index from the segments", "segment_count", len(segments), "cause", err)
 		checkpoint, err = s.rebuildIndex(segments)
 	}
@@ -192,7 +218,8 @@ func verifyFrame(header *frameHeader, data []byte) tailFrame {
 // torn write: a bad data block is replayed and marked, and a missing frame still
 // ends the log, because its changes are unknown. The store is then an old disk.
 func (s *Store) readTail(checkpoint checkpointState, segments []segmentID) ([]tailFrame, error) {
-	if checkpoint.head == 0 {
+	// convertToHybrid leaves no tail.
+	if checkpoint.head == 0 || !s.files.isOnLogDevice(checkpoint.head.getSegment()) {
 		return nil, nil
 	}
 	var frames []tailFrame
@@ -202,7 +229,8 @@ func (s *Store) readTail(checkpoint checkpointState, segments []segmentID) ([]ta
 	firstIndex, _ := slices.BinarySearch(segments, lastUsed)
 	for _, segment := range segments[firstIndex:] {
 		if segment != next.getSegment() {
-			return nil, fmt.Errorf("log segment %d is missing: %w", next.getSegment(), ErrCorrupt)
+			lastUsed = segment
+			break
 		}
 		err := scanFrames(s.files, next, s.superblock.salt, func(header *frameHeader, data []byte) error {
 			frames = append(frames, verifyFrame(header, data))
@@ -218,7 +246,12 @@ func (s *Store) readTail(checkpoint checkpointState, segments []segmentID) ([]ta
 		next = makeLocation(segment+1, 0)
 	}
 	if next.getSegment() <= lastUsed+1 {
-		return nil, fmt.Errorf("log segment %d is missing: %w", next.getSegment(), ErrCorrupt)
+		if !s.isHybrid() {
+			return nil, fmt.Errorf("log segment %d is missing: %w", next.getSegment(), ErrCorrupt)
+		}
+		if err := errors.Join(s.requestDeviceCheck(), s.markRolledBack("a log segment is missing", "segment", next.getSegment())); err != nil {
+			return nil, err
+		}
 	}
 
 	sequence := checkpoint.sequence
@@ -229,10 +262,7 @@ func (s *Store) readTail(checkpoint checkpointState, segments []segmentID) ([]ta
 		sequence++
 	}
 	if sequence < durableSequence {
-		s.config.Logger.Error("the log has lost durable frames; the store will be treated as an old disk",
-			"damaged_frame", sequence+1, "last_durable_frame", durableSequence)
-		s.isRolledBack.Store(true)
-		if err := s.writeRollbackMarker(); err != nil {
+		if err := s.markRolledBack("the log has lost durable frames", "damaged_frame", sequence+1, "last_durable_frame", durableSequence); err != nil {
 			return nil, err
 		}
 	}
@@ -261,7 +291,7 @@ func (s *Store) replayFrame(header *frameHeader) error {
 }
 
 // removeUnusedSpace removes the files of earlier runs that the index does not
-// reference, and trims those from firstTailSegment on.
+// reference, and trims those from firstTailSegment on, and the last extent segment.
 func (s *Store) removeUnusedSpace(segments []segmentID, firstTailSegment segmentID) error {
 	if err := s.files.removeRecycledFiles(); err != nil {
 		return err
@@ -270,7 +300,7 @@ func (s *Store) removeUnusedSpace(segments []segmentID, firstTailSegment segment
 		var err error
 		if usage, isReferenced := s.space.getUsage(segment); !isReferenced {
 			err = s.files.removeFile(segment, false)
-		} else if segment >= firstTailSegment {
+		} else if segment >= firstTailSegment || !segment.isFast() && segment+1 >= findLastSlowSegment(segments) {
 			err = s.files.trimFile(makeLocation(segment, uint64(usage.blockCount)))
 		}
 		if err != nil {

@@ -23,8 +23,8 @@ const (
 	startupBytes = 2 * minPreallocationBytes
 )
 
-func (s *Store) allocateReserve(sizeBytes uint64) error {
-	file, err := s.config.FileSystem.OpenReadWrite(s.getPath(reserveName), vfs.WriteCategoryUnspecified)
+func (s *Store) allocateFile(path string, sizeBytes uint64) error {
+	file, err := s.config.FileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (s *Store) releaseReserve() error {
 	if err := s.config.FileSystem.RemoveAll(s.getPath(reserveName)); err != nil {
 		return err
 	}
-	err := s.allocateReserve(startupBytes)
+	err := s.allocateFile(s.getPath(reserveName), startupBytes)
 	if diskerror.IsFull(err) {
 		err = fmt.Errorf("the store needs %d free bytes to start; remove other files from its disk: %w", startupBytes, err)
 	}
@@ -58,7 +58,7 @@ func (s *Store) growReserve() error {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	s.space.addAllocation(sizeBytes - s.reserveBytes)
-	err := s.allocateReserve(sizeBytes)
+	err := s.allocateFile(s.getPath(reserveName), sizeBytes)
 	if s.hasHiddenQuota = errors.Is(err, syscall.EDQUOT); s.hasHiddenQuota {
 		// The failed call may have taken the rest of the quota, and so would each further attempt.
 		return s.config.FileSystem.RemoveAll(s.getPath(reserveName))

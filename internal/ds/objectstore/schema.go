@@ -9,7 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// table is the first byte of an index key.
+// table is the first byte of an index key, and a lowercase letter.
 type table byte
 
 const (

@@ -18,6 +18,7 @@ import (
 )
 
 const (
+	segmentsName     = "segments"
 	maxOpenReaders   = 128
 	maxRecycledFiles = 2
 )
@@ -27,9 +28,11 @@ type segmentFiles struct {
 	fileSystem vfs.FS
 	meter      *diskMeter
 	directory  string
+	// fastDirectory has the fast segments of a hybrid store, and is otherwise empty.
+	fastDirectory string
 	// lastReusedSegment is the latest segment that was made from a recycled file.
 	lastReusedSegment atomic.Uint64
-	// newestSegment is the segment whose file was created last.
+	// newestSegment is the log segment whose file was created last.
 	newestSegment atomic.Uint64
 
 	mutex sync.Mutex
@@ -56,16 +59,37 @@ func newSegmentFiles(meter *diskMeter, directory string) *segmentFiles {
 	return &segmentFiles{fileSystem: meter, meter: meter, directory: directory, readerBySegment: map[segmentID]*segmentReader{}}
 }
 
+func (f *segmentFiles) getDirectory(segment segmentID) string {
+	if segment.isFast() {
+		return f.fastDirectory
+	}
+	return f.directory
+}
+
+// isOnLogDevice reports whether the file of segment could become that of a new log segment.
+func (f *segmentFiles) isOnLogDevice(segment segmentID) bool {
+	return f.fastDirectory == "" || segment.isFast()
+}
+
 func (f *segmentFiles) getPath(segment segmentID) string {
-	return f.fileSystem.PathJoin(f.directory, fmt.Sprintf("%011x", uint64(segment)))
+	return f.fileSystem.PathJoin(f.getDirectory(segment), fmt.Sprintf("%011x", uint64(segment)))
 }
 
 // listSegments returns the segments that have a file, in order.
-func (f *segmentFiles) listSegments() ([]segmentID, error) { return f.listFiles("") }
+func (f *segmentFiles) listSegments() ([]segmentID, error) { return f.listAllFiles("") }
 
-// listFiles is listSegments for the files whose names end with suffix.
-func (f *segmentFiles) listFiles(suffix string) ([]segmentID, error) {
-	names, err := f.fileSystem.List(f.directory)
+// listAllFiles is listSegments for the files whose names end with suffix.
+func (f *segmentFiles) listAllFiles(suffix string) ([]segmentID, error) {
+	segments, err := f.listFiles(f.directory, suffix)
+	if err != nil || f.fastDirectory == "" {
+		return segments, err
+	}
+	fastSegments, err := f.listFiles(f.fastDirectory, suffix)
+	return append(segments, fastSegments...), err
+}
+
+func (f *segmentFiles) listFiles(directory, suffix string) ([]segmentID, error) {
+	names, err := f.fileSystem.List(directory)
 	segments := make([]segmentID, 0, len(names))
 	for _, name := range names {
 		digits, hasSuffix := strings.CutSuffix(name, suffix)
@@ -79,6 +103,9 @@ func (f *segmentFiles) listFiles(suffix string) ([]segmentID, error) {
 
 // createFile durably creates the file of a segment, from a recycled one if possible.
 func (f *segmentFiles) createFile(segment segmentID) error {
+	if !f.isOnLogDevice(segment) {
+		return errors.Join(f.syncFile(segment), durabledir.Sync(f.fileSystem, f.directory))
+	}
 	if dead, isFound := f.takeRecycled(); isFound {
 		f.lastReusedSegment.Store(uint64(segment))
 		if err := f.fileSystem.Rename(f.getPath(dead), f.getPath(segment)); err != nil {
@@ -88,7 +115,15 @@ func (f *segmentFiles) createFile(segment segmentID) error {
 		return err
 	}
 	f.newestSegment.Store(uint64(segment))
-	return durabledir.Sync(f.fileSystem, f.directory)
+	return durabledir.Sync(f.fileSystem, f.getDirectory(segment))
+}
+
+// createFirstFiles precedes the first write of a segmentWriter, which goes to segment.
+func (f *segmentFiles) createFirstFiles(segment segmentID) error {
+	if err := f.createFile(segment); err != nil {
+		return err
+	}
+	return f.createFile(segment + 1)
 }
 
 // checkPresence detects a directory that was emptied or unmounted under the
@@ -98,7 +133,11 @@ func (f *segmentFiles) checkPresence() error {
 	if _, err := f.fileSystem.Stat(f.getPath(segmentID(newest))); err != nil && newest == f.newestSegment.Load() {
 		return fmt.Errorf("the file of the newest segment %d is inaccessible: %w", newest, err)
 	}
-	return nil
+	if f.fastDirectory == "" {
+		return nil
+	}
+	_, err := f.fileSystem.Stat(f.directory)
+	return err
 }
 
 // syncFile syncs the file of a segment, which it creates if absent.
@@ -158,7 +197,7 @@ func (f *segmentFiles) removeFile(segment segmentID, mayRecycle bool) error {
 	isMissing := errors.Is(err, fs.ErrNotExist)
 	f.mutex.Lock()
 	f.evictReader(segment)
-	isRecycled := mayRecycle && !isMissing && len(f.recycled) < maxRecycledFiles
+	isRecycled := mayRecycle && f.isOnLogDevice(segment) && !isMissing && len(f.recycled) < maxRecycledFiles
 	if isRecycled {
 		f.recycled = append(f.recycled, segment)
 	}

@@ -72,8 +72,21 @@ func (s *Store) resumePageList(segment segmentID) error {
 	if _, isOpen := s.pageLists.listBySegment[segment]; isOpen {
 		return nil
 	}
-	list, err := s.readPageList(segment)
-	s.pageLists.listBySegment = map[segmentID]pageList{segment: list}
+	clear(s.pageLists.listBySegment)
+	return s.openPageList(segment)
+}
+
+// openPageList lets addSegmentPage extend the stored list of segment. The caller holds s.changeGate.
+func (s *Store) openPageList(segment segmentID) (err error) {
+	open := &s.pageLists
+	open.mutex.Lock()
+	defer open.mutex.Unlock()
+	if open.listBySegment == nil {
+		open.listBySegment = map[segmentID]pageList{}
+	}
+	if _, isOpen := open.listBySegment[segment]; !isOpen {
+		open.listBySegment[segment], err = s.readPageList(segment)
+	}
 	return err
 }
 

@@ -75,7 +75,12 @@ func (w *segmentWriter) writeToSegment(segment segmentID, buffers []*logBuffer) 
 // sync, so it takes its full size in the second step unless the disk is almost full.
 func (w *segmentWriter) selectFileSize(endOffset int64) int64 {
 	segmentBytes := w.space.segmentBlocks * blockSize
-	if endOffset > minPreallocationBytes && w.space.getTotals().diskFreeBytes > ampleSegmentCount*segmentBytes {
+	freeBytes := w.space.getTotals().diskFreeBytes
+	if w.end.getSegment().isFast() {
+		freeBytes = uint64(max(0, w.space.fast.availableBytes.Load()))
+		segmentBytes = min(segmentBytes, uint64(endOffset)+max(freeBytes/2, minPreallocationBytes))
+	}
+	if endOffset > minPreallocationBytes && freeBytes > ampleSegmentCount*segmentBytes {
 		return int64(segmentBytes)
 	}
 	return min(max(2*endOffset, minPreallocationBytes), int64(segmentBytes))

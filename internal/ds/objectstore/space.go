@@ -49,6 +49,7 @@ func decodeSegmentUsage(d *decoder) segmentUsage {
 type spaceMap struct {
 	capacityBytes uint64
 	segmentBlocks uint64
+	fast          fastSpace
 
 	mutex          sync.Mutex
 	usageBySegment map[segmentID]segmentUsage
@@ -57,8 +58,9 @@ type spaceMap struct {
 	// changed holds the segments that the next checkpoint must store or free.
 	changed map[segmentID]struct{}
 	// plannedHoles holds what the next checkpoint must punch.
-	plannedHoles  map[segmentID]holeList
-	undoBySegment map[segmentID]undoReferences
+	plannedHoles        map[segmentID]holeList
+	undoBySegment       map[segmentID]undoReferences
+	writerPinsBySegment map[segmentID]int
 	// pinnedCount counts the stored blocks to which unconfirmed undo entries point.
 	pinnedCount int
 	// blockCount excludes holes.
@@ -84,7 +86,7 @@ func newSpaceMap(capacityBytes uint64, disk vfs.DiskUsage) *spaceMap {
 		capacityBytes: capacityBytes, segmentBlocks: frameCount * maxFrameBlocks, disk: disk,
 		usageBySegment: map[segmentID]segmentUsage{}, changed: map[segmentID]struct{}{},
 		headerCountBySegment: map[segmentID]uint32{}, plannedHoles: map[segmentID]holeList{},
-		undoBySegment: map[segmentID]undoReferences{},
+		undoBySegment: map[segmentID]undoReferences{}, writerPinsBySegment: map[segmentID]int{},
 	}
 }
 
@@ -205,7 +207,7 @@ func (m *spaceMap) listSparseSegments(end segmentID, threshold, maxDeadFraction 
 	var sparse []sparseSegment
 	for segment, usage := range m.usageBySegment {
 		isSparse := usage.getUtilization() < threshold || usage.isAlmostEmpty() || m.getDeadFraction(segment, usage) > maxDeadFraction
-		if segment < end && usage.liveCount > 0 && isSparse && m.plannedHoles[segment] == nil {
+		if segment < end && usage.liveCount > 0 && isSparse && m.plannedHoles[segment] == nil && m.writerPinsBySegment[segment] == 0 {
 			sparse = append(sparse, sparseSegment{segment, (1/usage.getUtilization() - 1) * float64(end-segment)})
 		}
 	}

@@ -58,6 +58,9 @@ type Config struct {
 	// Directory is created if absent. The store uses only the names LOCK, reserve and segments
 	// in it, and those that start with superblock, index or rolled-back.
 	Directory string
+	// FastDirectory, if not empty, is an existing directory on a faster device, which several stores may share;
+	// see fast_directory.go. A store that has been opened with one always needs one.
+	FastDirectory string
 	// ExpectedID, if not zero, is the store that Directory must already hold. An
 	// unmounted disk then gives an error instead of a new store below its mount point.
 	ExpectedID object.StoreID
@@ -96,8 +99,12 @@ type Store struct {
 	index     *index
 	pageLists openPageLists
 	undo      undoLog
+	// extents is nil unless the store is hybrid.
+	extents *extentWriter
 	// backup receives each checkpoint of index, and is read only by a rebuild.
 	backup *index
+	// initialBackupSequence is that of the backup's checkpoint at Open.
+	initialBackupSequence uint64
 	// isRolledBack is true while the file rollbackMarkerName exists.
 	isRolledBack atomic.Bool
 	// hasPunchFailed ends the use of holes, which the file system may not support.
@@ -167,7 +174,17 @@ func recoverStore(config *Config) (*Store, error) {
 	s.confirmationRequests = make(chan struct{}, 1)
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	s.damagedObjects.Store(new([]object.ID))
-	if err := s.recoverState(); err != nil {
+	err := s.recoverState()
+	if err == nil && config.FastDirectory != "" && !s.isHybrid() {
+		if err = s.convertToHybrid(); err == nil {
+			s.stop(ErrClosed)
+			if err := s.releaseResources(); err != nil {
+				return nil, err
+			}
+			return recoverStore(config)
+		}
+	}
+	if err != nil {
 		s.stop(err)
 		config.ExpectedID = s.superblock.id
 		return nil, fmt.Errorf("open object store %s: %w", config.Directory, errors.Join(err, s.releaseResources()))
@@ -200,6 +217,9 @@ func (s *Store) releaseResources() error {
 	var err error
 	if s.log != nil {
 		err = errors.Join(err, s.log.close())
+	}
+	if s.extents != nil {
+		err = errors.Join(err, s.extents.close())
 	}
 	err = errors.Join(err, s.closeIndex(s.index, indexName), s.closeIndex(s.backup, backupName))
 	if s.files != nil {
@@ -312,7 +332,7 @@ func (s *Store) GetStatistics() Statistics {
 		LiveBytes:     totals.liveBytes,
 		ObjectCount:   uint64(s.objectCount.Load()),
 		IsFull:        isFull,
-		SyncLatency:   s.log.getSyncLatency(),
+		SyncLatency:   max(s.log.getSyncLatency(), s.extents.getHungDuration()),
 		DamageCount:   s.damageCount.Load(),
 		Damaged:       slices.Clone(*s.damagedObjects.Load()),
 	}

@@ -37,6 +37,8 @@ type superblock struct {
 	// checkpoint is a log position that the index is known to cover. It reveals
 	// an index that has lost its latest state. It is zero until creation is complete.
 	checkpoint location
+	// fastGeneration names the fast directory of a hybrid store, and is otherwise zero.
+	fastGeneration uint64
 }
 
 func newSuperblock() superblock {
@@ -52,6 +54,9 @@ func (b superblock) encode() []byte { return b.encodeVersion(formatVersion) }
 
 func (b superblock) encodeVersion(version uint64) []byte {
 	content := appendIntegers([]byte(superblockMagic), version, uint64(b.id), b.salt, uint64(b.checkpoint))
+	if b.fastGeneration != 0 {
+		content = appendIntegers(content, b.fastGeneration)
+	}
 	return binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
 }
 
@@ -65,6 +70,9 @@ func decodeSuperblock(content []byte) (superblock, error) {
 	version := d.readInteger()
 	hasVersion := d.err == nil
 	decoded := superblock{id: object.StoreID(d.readInteger()), salt: d.readInteger(), checkpoint: location(d.readInteger())}
+	if len(d.remaining) > 8 {
+		decoded.fastGeneration = d.readInteger()
+	}
 	hasKnownChecksum := false
 	for known := uint64(firstFormatVersion); known <= formatVersion; known++ {
 		expected := decoded.encodeVersion(known)

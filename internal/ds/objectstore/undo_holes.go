@@ -21,7 +21,7 @@ func (s *Store) planPinnedSegmentHoles(segment segmentID) (isPlanned bool) {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	usage, isFound := s.space.getUsage(segment)
-	if !isFound {
+	if !isFound || s.isHybrid() && !segment.isFast() {
 		return false
 	}
 	holes, _, err := s.findHoles(segment, usage, 1)

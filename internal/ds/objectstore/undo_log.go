@@ -158,10 +158,27 @@ func (s *Store) updateUndoLog(previous objectHeader, r *record, dataStart locati
 		}
 	}
 	if !entry.isAppend() || r.header.Length > previous.Length && !s.mergeAppend(entry) {
+		entry.key = s.makeUniqueUndoKey(entry.key)
 		s.index.setValue(entry.key, entry)
 		s.addUndoEntry(entry)
 	}
 	return nil
+}
+
+// makeUniqueUndoKey raises key above those of its object's entries. Records whose data is in extents can have equal log positions.
+func (s *Store) makeUniqueUndoKey(key indexKey) indexKey {
+	if !s.isHybrid() {
+		return key
+	}
+	s.undo.mutex.Lock()
+	defer s.undo.mutex.Unlock()
+	var latest undoEntry
+	if entries := s.undo.unconfirmedByObject[key.getObject()].entries; len(entries) > 0 {
+		latest = entries[len(entries)-1]
+	} else if elements := s.undo.queueByObject[key.getObject()].elements; len(elements) > 0 {
+		latest = elements[len(elements)-1].Value.(undoEntry)
+	}
+	return makeKey(undoTable, key.getObject(), max(key.getPosition(), latest.key.getPosition()+1))
 }
 
 // mergeAppend replaces the latest unconfirmed entry of an object with one that also covers entry, if it can.
@@ -350,8 +367,8 @@ func (m *spaceMap) listFreeableSegments(head segmentID) (freeable []segmentID) {
 	var retained []segmentID
 	for segment := range m.changed {
 		switch {
-		case segment >= head || m.usageBySegment[segment].liveCount > 0 || m.undoBySegment[segment].isPinned():
-		case m.undoBySegment[segment].confirmedCount > 0 && !m.computeTotals().isLow():
+		case segment >= head || m.usageBySegment[segment].liveCount > 0 || m.undoBySegment[segment].isPinned() || m.writerPinsBySegment[segment] > 0:
+		case m.undoBySegment[segment].confirmedCount > 0 && !m.computeTotals().isLow() && (!segment.isFast() || !m.fast.isFull()):
 			retained = append(retained, segment)
 		default:
 			freeable = append(freeable, segment)

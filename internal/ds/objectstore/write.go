@@ -26,6 +26,15 @@ func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data [
 	spaceError := s.waitForSpace()
 	// The log holds whole blocks.
 	queuedBytes := int(bytes.scaleDown(blockSize).end-offset/blockSize) * blockSize
+	var extents []*extent
+	if spaceError == nil {
+		if extents, err = s.prewriteStream(id, offset, data); err != nil {
+			return err
+		} else if extents != nil {
+			defer s.extents.releaseExtents(extents)
+			queuedBytes = blockSize
+		}
+	}
 	if err := s.admitData(queuedBytes); err != nil {
 		return err
 	}
@@ -38,6 +47,7 @@ func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data [
 	if spaceError != nil {
 		return spaceError
 	}
+	o.prewritten = extents
 	return o.writeRange(access, bytes, data, isPartial)
 }
 
