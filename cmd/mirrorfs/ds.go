@@ -57,6 +57,7 @@ SIGHUP reloads the cluster key and starts the disks that have stopped.`,
 	flags.StringVar(&config.AdvertisedControlAddress, "control-advertise", "", "`IP:PORT` to which other servers connect (default the listening address)")
 	flags.StringVar(&config.Name, "name", "", "`NAME` that is unique in the cluster (default the host name)")
 	flags.StringVar(&config.FailureDomain, "failure-domain", "", "`NAME` shared by servers that can fail together (default the server's name)")
+	flags.StringVar(&config.FastDirectory, "fast-directory", "", "existing `DIRECTORY` on an SSD for the index and small writes, which all disks of a host may share")
 	flags.Var((*byteSize)(&config.CapacityBytes), "capacity", "space to use (default that of the disk)")
 	config.MinimumCopyBytesPerSecond = ds.DefaultMinimumCopyBytesPerSecond
 	flags.Var((*byteSize)(&config.MinimumCopyBytesPerSecond), "minimum-copy-rate", "bytes per second that repair copies get, whatever the client latency")

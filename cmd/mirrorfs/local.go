@@ -21,6 +21,7 @@ func registerLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config
 	flags.BoolVar(&config.HasWitness, "witness", false, "add witness0, a witness without data in a failure domain of its own")
 	flags.IntVar(&config.MountCount, "mounts", 0, "number of FUSE mounts, at DIRECTORY/mount/0, ...")
 	flags.IntVar(&config.FailureDomainCount, "failure-domains", 0, "number of failure domains (default one for each data server)")
+	flags.BoolVar(&config.HasHybridStores, "hybrid-stores", false, "run each data server with a fast directory, on the same disk")
 	flags.Var((*byteSize)(&config.DataServerCapacityBytes), "capacity", "capacity of each data server (default that of the disk)")
 	flags.BoolVar(&config.HasSeparateHosts, "separate-hosts", false, "give each data server its own loopback IP address, so that a cluster with many clients uses forwarders")
 	flags.BoolVar(&config.DeclaresLinuxSync, "linux-sync", false, "declare that all Linux NFS mounts have the option sync, so that they use the data servers directly")

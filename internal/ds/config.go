@@ -33,9 +33,11 @@ const MaxSyncInterval = 50 * time.Millisecond
 type Config struct {
 	Name          string
 	FailureDomain string
-	// Directory holds the whole disk state. Run creates it if necessary.
+	// Directory holds the disk state. Run creates it if necessary.
 	Directory string
-	Key       clusterkey.Key
+	// FastDirectory is that of objectstore.Config. It also holds the witness records.
+	FastDirectory string
+	Key           clusterkey.Key
 	// Run closes both listeners.
 	NFSListener, ControlListener net.Listener
 	// The advertised addresses default to those of the listeners.

@@ -108,7 +108,7 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 	confirmer := &writeConfirmer{queryMDS: config.ConfirmWrites, recorder: newFlushRecorder()}
 	storeConfig := objectstore.Config{
 		Directory: config.Directory, CapacityBytes: config.CapacityBytes, Logger: config.Logger, FileSystem: config.FileSystem,
-		ClockSkew: config.ClockSkew, SyncInterval: config.SyncInterval, ExpectedID: *storeID,
+		ClockSkew: config.ClockSkew, SyncInterval: config.SyncInterval, ExpectedID: *storeID, FastDirectory: config.FastDirectory,
 	}
 	if config.ConfirmWrites != nil {
 		storeConfig.ConfirmWrites, storeConfig.RecordWrites = confirmer.confirmWrites, confirmer.recordWrites
@@ -143,6 +143,7 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 		throttle:  throttle.New(config.MinimumCopyBytesPerSecond),
 		events:    newEventRecorder(eventWriter, boot, config.Logger),
 	}
+	s.witness.records.UseFastDirectory(store.GetFastDirectory())
 	defer s.witness.records.Close()
 	if err := s.witness.records.VisitRecords(func(stored witness.Record) { s.advanceHistory(stored.Committed) }); err != nil && !diskerror.IsFull(err) {
 		return err

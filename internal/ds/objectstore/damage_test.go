@@ -205,7 +205,7 @@ func TestCheckOfDamagedSegmentSurvivesRestart(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 	store = reopenAfterCrash(t, fileSystem)
 	require.Eventually(t, func() bool {
-		markers, err := store.files.listFiles(damagedSegmentSuffix)
+		markers, err := store.files.listAllFiles(damagedSegmentSuffix)
 		return err == nil && len(markers) == 0
 	}, time.Minute, time.Millisecond)
 	require.EqualValues(t, 2, getStatus(t, store, objectA).DamagedBlockCount)

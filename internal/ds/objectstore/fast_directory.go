@@ -72,7 +72,7 @@ func (s *Store) convertToHybrid() error {
 	return err
 }
 
-// openFastDirectory follows loadSuperblock. It replaces a lost directory with an empty one.
+// openFastDirectory follows loadSuperblock. It takes only an empty directory for a lost device, because an absent one may just be unmounted.
 func (s *Store) openFastDirectory() error {
 	fileSystem := s.config.FileSystem
 	if s.config.FastDirectory == "" {
@@ -84,9 +84,12 @@ func (s *Store) openFastDirectory() error {
 	if err := s.removeStaleFastDirectories(); err != nil || !s.isHybrid() {
 		return err
 	}
-	_, err := fileSystem.Stat(s.GetFastDirectory())
-	if errors.Is(err, fs.ErrNotExist) && s.config.ExpectedID == 0 {
-		s.config.Logger.Error("the fast directory is lost", "expected_directory", s.GetFastDirectory())
+	names, err := fileSystem.List(s.GetFastDirectory())
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the fast directory lacks %s; mount its device, or if that is lost, create this directory", s.GetFastDirectory())
+	}
+	if err == nil && len(names) == 0 {
+		s.config.Logger.Error("the fast directory is empty", "directory", s.GetFastDirectory())
 		if err = s.createFastDirectory(); err == nil {
 			err = s.writeBothSuperblocks()
 		}

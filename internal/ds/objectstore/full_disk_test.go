@@ -149,7 +149,7 @@ func TestStoreRefusesWritesBeforeDiskIsFullWithoutMeasurement(t *testing.T) {
 		stopBackgroundTasks(store)
 		fillStore(t, store, 1, generateData(1, writeBytes))
 		require.NoError(t, store.Sync())
-		disk, err := store.measureDisk()
+		disk, err := store.measureDisk(store.config.Directory)
 		require.NoError(t, err)
 		require.Greater(t, disk.AvailBytes, disk.TotalBytes/16, "writes of %d bytes", writeBytes)
 	}

@@ -156,7 +156,9 @@ func TestLostOrOldDeviceMakesAnOldDisk(t *testing.T) {
 
 			mixed := disk.CrashClone(vfs.CrashCloneCfg{})
 			require.NoError(t, mixed.RemoveAll(fault.directory))
-			if !fault.isLost {
+			if fault.isLost {
+				require.NoError(t, durabledir.Create(mixed, store.GetFastDirectory()))
+			} else {
 				_, err := vfs.Clone(old, mixed, fault.directory, fault.directory)
 				require.NoError(t, err)
 			}
@@ -183,7 +185,7 @@ func TestHybridStoreRefusesAnAbsentFastDirectory(t *testing.T) {
 	store := openStore(t, config)
 	writeTestObjects(t, store, 0)
 	require.NoError(t, store.Close())
-	for _, wrongDirectory := range []string{"", "/misspelled"} {
+	for _, wrongDirectory := range []string{"", "/misspelled", "/"} {
 		wrong := config
 		wrong.FastDirectory = wrongDirectory
 		_, err := Open(wrong)

@@ -200,7 +200,7 @@ type tailFrame struct {
 func verifyFrame(header *frameHeader, data []byte) tailFrame {
 	frame := tailFrame{frameHeader: header}
 	for _, r := range header.records {
-		for i, checksum := range r.checksums {
+		for i, checksum := range r.getFrameChecksums() {
 			if computeChecksum(data[:blockSize]) != checksum {
 				frame.suspects = append(frame.suspects, pageReference{r.header.getRoot(r.object), (r.firstBlock + uint64(i)) / pageBlocks})
 			}
@@ -285,7 +285,7 @@ func (s *Store) replayFrame(header *frameHeader) error {
 		if _, err := s.applyRecord(entry, r, dataStart); err != nil {
 			return err
 		}
-		dataStart += location(len(r.checksums))
+		dataStart += location(len(r.getFrameChecksums()))
 	}
 	return nil
 }

@@ -120,13 +120,22 @@ func (f *recordFile) writeRevision(latest revision) error {
 	return nil
 }
 
+func (s *Store) getPath(directory string, lineageID uint64) string {
+	return s.fileSystem.PathJoin(directory, fmt.Sprintf(legacyNameFormat+nameSuffix, lineageID))
+}
+
 // openFile creates the file if it is absent or damaged.
 func (s *Store) openFile(lineageID uint64) (*recordFile, error) {
 	legacyPath := s.fileSystem.PathJoin(s.directory, fmt.Sprintf(legacyNameFormat, lineageID))
-	path, initial := legacyPath+nameSuffix, witness.Record{LineageID: lineageID}
+	path, initial := s.getPath(s.fastDirectory, lineageID), witness.Record{LineageID: lineageID}
 	file, err := s.loadFile(path)
 	if err == nil {
 		return file, nil
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		if file, err = s.loadFile(s.getPath(s.directory, lineageID)); err == nil {
+			initial, err = file.latest.record, file.opened.Close()
+		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		legacyFile := recordfile.File{FileSystem: s.fileSystem, Path: legacyPath, FormatVersion: legacyFormatVersion}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
@@ -22,7 +23,9 @@ var ErrWriteFailed = errors.New("write the witness record")
 type Store struct {
 	fileSystem vfs.FS
 	directory  string
-	logger     *slog.Logger
+	// fastDirectory has the records. If it is not directory, that has an empty file for each, which reveals its loss.
+	fastDirectory string
+	logger        *slog.Logger
 
 	mutex         sync.Mutex
 	fileByLineage map[uint64]*recordFile
@@ -30,8 +33,11 @@ type Store struct {
 
 // New returns the Store of directory, which the caller has locked. It opens each file at its first use.
 func New(fileSystem vfs.FS, directory string, logger *slog.Logger) *Store {
-	return &Store{fileSystem: fileSystem, directory: directory, logger: logger, fileByLineage: map[uint64]*recordFile{}}
+	return &Store{fileSystem: fileSystem, directory: directory, fastDirectory: directory, logger: logger, fileByLineage: map[uint64]*recordFile{}}
 }
+
+// UseFastDirectory moves each record to fastDirectory at its first use. It must precede all other calls.
+func (s *Store) UseFastDirectory(fastDirectory string) { s.fastDirectory = fastDirectory }
 
 // MergeRecord merges update into the record of its lineage, and returns once the
 // result is durable. Calls that arrive during a sync share the next one.
@@ -89,6 +95,11 @@ func (s *Store) getFile(lineageID uint64) (*recordFile, error) {
 	defer s.mutex.Unlock()
 	if s.fileByLineage[lineageID] == nil {
 		file, err := s.openFile(lineageID)
+		if err == nil && s.fastDirectory != s.directory {
+			if err = durabledir.ReplaceLockedFile(s.fileSystem, s.getPath(s.directory, lineageID), nil); err != nil {
+				err = errors.Join(err, file.opened.Close())
+			}
+		}
 		if err != nil {
 			return nil, fmt.Errorf("open the witness record of lineage %#x: %w", lineageID, err)
 		}

@@ -138,3 +138,17 @@ func TestRecordsOfEarlierReleasesAreImported(t *testing.T) {
 		require.Equal(t, expected, mergeRecord(t, openStore(t, disk, "/"), witness.Record{}))
 	}
 }
+
+func TestRecordMovesToFastDirectoryAndItsLossIsDamage(t *testing.T) {
+	disk, stored := vfs.NewMem(), makeRecord(9, 1)
+	mergeRecord(t, openStore(t, disk, "/"), stored)
+	readRecord := func(fastDirectory string) witness.Record {
+		require.NoError(t, disk.MkdirAll(fastDirectory, 0o700))
+		store := openStore(t, disk, "/")
+		store.UseFastDirectory(fastDirectory)
+		return mergeRecord(t, store, witness.Record{})
+	}
+	require.Equal(t, stored, readRecord("/fast"))
+	require.Equal(t, stored, readRecord("/fast"))
+	require.Equal(t, witness.MakeDamagedRecord(0), readRecord("/replaced"))
+}

@@ -34,6 +34,8 @@ type Config struct {
 	HasWitness bool `json:"has_witness,omitempty"`
 	// DataServerCapacityBytes defaults to the capacity of the disk.
 	DataServerCapacityBytes uint64 `json:"data_server_capacity_bytes"`
+	// HasHybridStores gives each data server its own directory as the fast directory too.
+	HasHybridStores bool `json:"hybrid_stores,omitempty"`
 	// HasSeparateHosts gives the NFS port of each data server its own loopback IP address, which forwarders need.
 	// It is for tests of forwarders, which on one machine only add a hop. See journal/final-check.md.
 	HasSeparateHosts bool `json:"has_separate_hosts,omitempty"`

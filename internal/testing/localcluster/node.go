@@ -176,6 +176,9 @@ func (c *Cluster) buildArguments(node Node) []string {
 		addFlag("name", node.Name)
 		addFlag("control-listen", node.ControlAddress)
 		addFlag("capacity", config.DataServerCapacityBytes)
+		if config.HasHybridStores {
+			addFlag("fast-directory", node.Directory)
+		}
 		if c.isOversubscribed() {
 			addFlag("sync-interval", min(time.Duration(config.DataServerCount)*syncIntervalPerServer, maxSyncInterval))
 		}
