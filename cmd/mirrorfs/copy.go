@@ -99,9 +99,14 @@ func copyWithProgress(ctx context.Context, sources []transfer.Location, destinat
 	if !showsProgress {
 		return transfer.Copy(ctx, sources, destination, options)
 	}
+	defer addProgressBar(&options, transfer.MeasureSources(ctx, sources, options.IsRecursive))()
+	return transfer.Copy(ctx, sources, destination, options)
+}
+
+// addProgressBar makes options report to a bar on standard error, until the call of the function that it returns.
+func addProgressBar(options *transfer.Options, totalBytes int64) (removeBar func()) {
 	// A total of -1 selects a spinner, for a source of unknown size such as a pipe.
-	totalBytes := cmp.Or(transfer.MeasureSources(ctx, sources, options.IsRecursive), -1)
-	bar := progressbar.NewOptions64(totalBytes,
+	bar := progressbar.NewOptions64(cmp.Or(totalBytes, -1),
 		progressbar.OptionSetWriter(os.Stderr),
 		progressbar.OptionShowBytes(true),
 		progressbar.OptionUseIECUnits(true),
@@ -111,11 +116,10 @@ func copyWithProgress(ctx context.Context, sources []transfer.Location, destinat
 		progressbar.OptionClearOnFinish(),
 	)
 	// A failure to draw the bar does not affect the copy.
-	defer func() { _ = bar.Clear() }()
 	options.ReportProgress = func(byteCount int) { _ = bar.Add(byteCount) }
 	options.ReportError = func(err error) {
 		_ = bar.Clear()
 		printError(err)
 	}
-	return transfer.Copy(ctx, sources, destination, options)
+	return func() { _ = bar.Clear() }
 }

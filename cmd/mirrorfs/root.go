@@ -84,6 +84,8 @@ func newRootCommand() *cobra.Command {
 		newHostCommand(global),
 		newQuotaCommand(global),
 		newTrashCommand(global),
+		newSnapshotCommand(global),
+		newReplicateCommand(global),
 		newRotateKeyCommand(global),
 		newBackupCommand(global),
 		newRestoreCommand(global),

@@ -17,6 +17,7 @@ type Backend interface {
 	Exports
 	Hosts
 	Operations
+	Snapshots
 	StopChecks
 	Trash
 	ServerStates

@@ -61,6 +61,7 @@ func NewHandler(backend Backend) http.Handler {
 	registerExports(mux, backend)
 	registerHosts(mux, backend)
 	registerOperations(mux, backend)
+	registerSnapshots(mux, backend)
 	registerStopChecks(mux, backend)
 	registerTrash(mux, backend)
 	return mux
@@ -98,9 +99,7 @@ func registerServerStates(mux *http.ServeMux, backend ServerStates) {
 func registerCall[Request, Reply any](mux *http.ServeMux, path string, execute func(context.Context, Request) (Reply, error)) {
 	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		var parameters Request
-		body := http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes)
-		if err := json.NewDecoder(body).Decode(&parameters); err != nil {
-			writeError(writer, fmt.Errorf("decode the body of %s: %w: %w", path, err, ErrBadRequest))
+		if !decodeParameters(writer, httpRequest, &parameters) {
 			return
 		}
 		reply, err := execute(httpRequest.Context(), parameters)
@@ -110,6 +109,15 @@ func registerCall[Request, Reply any](mux *http.ServeMux, path string, execute f
 		}
 		writeJSON(writer, http.StatusOK, reply)
 	})
+}
+
+// decodeParameters answers a malformed request, and then returns false.
+func decodeParameters(writer http.ResponseWriter, httpRequest *http.Request, parameters any) bool {
+	err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes)).Decode(parameters)
+	if err != nil {
+		writeError(writer, fmt.Errorf("decode the body of %s: %w: %w", httpRequest.URL.Path, err, ErrBadRequest))
+	}
+	return err == nil
 }
 
 func writeError(writer http.ResponseWriter, err error) {

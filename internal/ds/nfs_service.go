@@ -121,7 +121,7 @@ func (c *nfsConnection) serveRead(ctx context.Context, request *rpc.Request) {
 }
 
 func (c *nfsConnection) readObject(ctx context.Context, account usage.Account, handle filehandle.Handle, offset uint64, buffer []byte) (result nfs3.ReadResult, err error) {
-	if handle.Access == filehandle.AccessRead && handle.Epoch < c.readWatermark.Load() {
+	if handle.Access.IsReadOnly() && handle.Epoch < c.readWatermark.Load() {
 		return result, fencing.ErrStale
 	}
 	operation := usage.Operation{Account: account}
@@ -131,7 +131,7 @@ func (c *nfsConnection) readObject(ctx context.Context, account usage.Account, h
 	info, infoErr := c.store.GetInfo(handle.Object)
 	needsZeros := err == nil && count < len(buffer) && offset+uint64(count) < handle.FileSize
 	mayBeTruncated := count > 0 && c.truncates.MayBeTruncated(handle.Object, handle.Epoch, offset+uint64(count))
-	if info.MinimumEpoch > handle.Epoch && (needsZeros || mayBeTruncated || errors.Is(err, fencing.ErrShort)) {
+	if info.MinimumEpoch > handle.Epoch && (handle.Access == filehandle.AccessReadUnchanged || needsZeros || mayBeTruncated || errors.Is(err, fencing.ErrShort)) {
 		// A fence may have truncated the object since handle was signed. The bytes that it then lacks
 		// are neither a hole nor damage, and those that were written in their range may be uncommitted.
 		err = fencing.ErrStale
@@ -344,7 +344,7 @@ func (c *nfsConnection) verifyHandle(request *rpc.Request, encoded nfs3.FileHand
 	case err != nil || !filehandle.MatchesRun(handle.Boot, c.boot, c.store.GetSequence()) || !c.admission.isAdmitted():
 		// The filehandle of a wiped disk's former store has a wrong signature too.
 		return handle, nfs3.ErrStale
-	case handle.Access == refusedAccess:
+	case handle.Access == refusedAccess, handle.Access.IsReadOnly() && refusedAccess.IsReadOnly():
 		return handle, nfs3.ErrAccess
 	}
 	return handle, nil
@@ -353,7 +353,7 @@ func (c *nfsConnection) verifyHandle(request *rpc.Request, encoded nfs3.FileHand
 func convertToAccess(handle filehandle.Handle) fencing.Access {
 	access := fencing.Access{Mode: fencing.Write, Epoch: handle.Epoch, MinimumLength: handle.MinimumLength}
 	switch handle.Access {
-	case filehandle.AccessRead:
+	case filehandle.AccessRead, filehandle.AccessReadUnchanged:
 		access.Mode = fencing.Read
 	case filehandle.AccessIndirect:
 		access.Mode = fencing.Indirect

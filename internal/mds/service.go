@@ -20,6 +20,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/repair"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/snapshot"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/trash"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -41,6 +42,7 @@ type service struct {
 	layouts   *layout.Manager
 	nfs       *nfsserver.Server
 	trash     *trash.Collector
+	snapshots *snapshot.Manager
 	operator  *operatorServer
 	advisor   *proxy.Advisor
 	// awaitFiles precedes every use of files and layouts. Clients reconnect and create sessions meanwhile.
@@ -114,6 +116,11 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 		ReleaseFile: s.nfs.ReleaseUnlinkedFile, ReleaseClosedFile: s.nfs.ReleaseClosedFile, ExpiredOpens: s.nfs,
 		Confirmed: s.confirmed, GraceEnded: s.sessions.GraceEnded(), Logger: logger,
 	})
+	s.snapshots = snapshot.New(ctx, snapshot.Config{
+		Namespace: s.namespace, Files: files, Layouts: s.layouts,
+		ReleaseFile: s.nfs.ReleaseUnlinkedFile, ReleaseClosedFile: s.nfs.ReleaseClosedFile,
+		AwaitInvalidations: s.nfs.AwaitInvalidations, Confirmed: s.confirmed, Logger: logger,
+	})
 	s.operator = newOperatorServer(s)
 	s.advisor = s.newAdvisor()
 	s.registry.AwaitFirstContact(ctx)
@@ -147,7 +154,10 @@ func (s *service) run() {
 	tasks.Go(s.layouts.RunQuotaChecks)
 	tasks.Go(func() { s.layouts.RunFlushChecks(s.nfs) })
 	tasks.Go(s.operator.run)
-	for name, run := range map[string]func(context.Context) error{"quota accounting": s.namespace.RunQuotaAccounting, "trash collection": s.trash.Run} {
+	for name, run := range map[string]func(context.Context) error{
+		"quota accounting": s.namespace.RunQuotaAccounting, "trash collection": s.trash.Run,
+		"snapshot collection": s.snapshots.RunCollection, "snapshot scheduling": s.snapshots.RunSchedules,
+	} {
 		tasks.Go(func() {
 			if err := run(s.ctx); s.ctx.Err() == nil && !errors.Is(err, metastore.ErrNotLeader) {
 				s.config.Logger.Error(name+" has stopped", "error", err)

@@ -190,7 +190,6 @@ func (c *copier) copyDirectory(ctx context.Context, source entry, location Locat
 	}
 	directory := &pendingDirectory{source: source, target: location, parent: parent, isNew: target.info == nil}
 	if directory.isNew {
-		const ownerPermissions = 0o700
 		if err := location.FileSystem.Mkdir(ctx, location.Path, ownerPermissions); err != nil {
 			return err
 		}

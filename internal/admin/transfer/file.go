@@ -16,6 +16,9 @@ import (
 // chunkSize is the unit of reads and writes, in bytes.
 const chunkSize = 1 << 20
 
+// MaxProgressBytes limits the argument of Options.ReportProgress for data that is read and written.
+const MaxProgressBytes = chunkSize
+
 // blockSize is the alignment of the holes at both ends of a chunk, in bytes.
 const blockSize = 4 << 10
 

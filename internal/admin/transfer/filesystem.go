@@ -27,6 +27,8 @@ type FileSystem interface {
 	Readlink(ctx context.Context, path string) (string, error)
 	// Unlink fails for a directory.
 	Unlink(ctx context.Context, path string) error
+	// Remove also removes an empty directory.
+	Remove(ctx context.Context, path string) error
 	// SetAttributes sets the permissions and times. If the mode has fs.ModeSymlink, it
 	// sets only the times, of the link itself.
 	SetAttributes(ctx context.Context, path string, permissions Permissions, times Times) error

@@ -89,6 +89,9 @@ func (Local) Unlink(_ context.Context, path string) error {
 	return nil
 }
 
+// Remove implements FileSystem.
+func (Local) Remove(_ context.Context, path string) error { return os.Remove(path) }
+
 // SetAttributes implements FileSystem.
 func (Local) SetAttributes(_ context.Context, path string, permissions Permissions, times Times) error {
 	flags := 0

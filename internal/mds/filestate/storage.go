@@ -42,7 +42,7 @@ func (t *Table) load(entry *Entry) (err error) {
 		if err != nil {
 			return err
 		}
-		if inode.Type != namespace.TypeRegular {
+		if inode.Type != namespace.TypeRegular || namespace.IsInSnapshot(entry.id) {
 			return syscall.EINVAL
 		}
 		stored.record.MirrorCount = inode.MirrorCount

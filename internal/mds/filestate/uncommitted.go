@@ -58,6 +58,9 @@ func (c *ChangeCoverage) followFile(file *recovery.File) (needsIncrement bool) {
 
 // LoadUncommittedFiles loads the files without an intent that may have uncommitted writes. They then stay in memory.
 func (t *Table) LoadUncommittedFiles() error {
+	if t.areUncommittedFilesLoaded.Load() {
+		return nil
+	}
 	// A file's priority only becomes more urgent, so this order misses none.
 	for _, priority := range []Priority{PriorityVerification, PriorityRepair, PriorityLastCopy} {
 		if err := t.ScanPending(priority, func(id object.FileID) bool {

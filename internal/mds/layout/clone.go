@@ -57,14 +57,26 @@ func (m *Manager) CloneFile(ctx context.Context, source, target object.FileID) e
 
 // CopyFile implements nfsserver.Layouts. It returns NFS4ERR_XDEV if the client must copy the bytes instead.
 func (m *Manager) CopyFile(ctx context.Context, client clientstate.Key, source, target object.FileID, hook namespace.BatchHook, change func(target *namespace.Inode, size uint64) error) error {
-	clone := &fileClone{Manager: m, source: source, target: target, client: client, minCopyCount: recovery.MinimumMirrorCount, hook: hook}
+	content, err := m.Namespace.ResolveContent(source)
+	var version namespace.Inode
+	if err == nil && content != source {
+		version, err = m.Namespace.GetInode(source)
+	}
+	if err != nil {
+		return err
+	}
+	clone := &fileClone{Manager: m, source: content, target: target, client: client, minCopyCount: recovery.MinimumMirrorCount, hook: hook}
 	clone.change = func(inode *namespace.Inode) error {
+		// The content of a file in a snapshot may have been the live file, which a writer can have changed since.
+		if current, _ := m.Namespace.ResolveContent(source); current != content || content != source && version.Size != clone.sourceInode.Size {
+			return recovery.ErrCloneFailed
+		}
 		if err := change(inode, clone.sourceInode.Size); err != nil {
 			return err
 		}
 		return m.Namespace.ReserveQuotaGrowth(inode, clone.sourceInode.Size)
 	}
-	err := clone.copyContent(ctx)
+	err = clone.copyContent(ctx)
 	if errors.Is(err, recovery.ErrCloneFailed) || errors.Is(err, recovery.ErrMustWait) {
 		return nfs4.ErrXDev
 	} else if err == nil {
@@ -125,6 +137,8 @@ func (c *fileClone) changeEmptyTarget(ctx context.Context, change func(*filestat
 func (c *fileClone) awaitPlan(ctx context.Context, source *filestate.Entry) error {
 	return c.retryUntilAvailable(ctx, source, func() (err error) {
 		if c.sourceInode, err = c.Namespace.GetInode(c.source); err == nil {
+			// The temporary holes of a flush through the metadata server would be a torn append.
+			c.sourceInode.SetSize(source.HiddenTail.LimitSize(c.client, c.sourceInode.Size), 0)
 			c.plan, err = source.File.PlanClone(c.sourceInode.Size)
 		}
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -57,6 +58,9 @@ func (m *Manager) HasOfflineMirror(file object.FileID) (hasOffline bool) {
 func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
 	if err := checkLayoutGetArgs(args); err != nil {
 		return nil, err
+	}
+	if namespace.IsInSnapshot(file) {
+		return m.getSnapshotLayout(ctx, client, file, args)
 	}
 	entry, err := m.Files.Lock(file)
 	if err != nil {
@@ -207,10 +211,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		return nil, toStatus(err, retryStatus)
 	}
 
-	group := usage.GetAccount(ctx).FormatGroup()
-	for _, mirror := range body.Mirrors {
-		mirror.DataServers[0].Group = group
-	}
+	setAccount(ctx, &body)
 	// A layout that does not fit stays on record, like one that its client has forgotten.
 	layouts := []nfs4.Layout{{Length: length, IOMode: args.IOMode, FlexFiles: body}}
 	isTooLarge := exceedsMaxCount(&layouts[0], args.MaxCount)
@@ -241,6 +242,14 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		return nil, nfs4.ErrTooSmall
 	}
 	return &nfs4.LayoutGetResult{ReturnOnClose: true, StateID: makeStateID(layout), Layouts: layouts}, nil
+}
+
+// setAccount makes the I/O under body count for the usage.Account of ctx.
+func setAccount(ctx context.Context, body *nfs4.FlexFilesLayout) {
+	group := usage.GetAccount(ctx).FormatGroup()
+	for _, mirror := range body.Mirrors {
+		mirror.DataServers[0].Group = group
+	}
 }
 
 // describeReadLayout also tells the Go client the epoch of the current writer, which could yet be revoked.
@@ -309,7 +318,7 @@ func (m *Manager) signFileHandle(location recovery.Location, epoch object.Epoch,
 	}
 	sequence := location.MinimumSequence
 	// A repeated write grant must keep its handles, by which Linux identifies the statistics of a mirror.
-	if access == filehandle.AccessRead {
+	if access.IsReadOnly() {
 		sequence = m.Registry.GetSequence(location.Store, location.Boot)
 	}
 	return m.Signer.Sign(filehandle.BindToHost(location.Store, holder.GetHostID()), filehandle.Handle{
@@ -322,17 +331,23 @@ func (m *Manager) signFileHandle(location recovery.Location, epoch object.Epoch,
 func (m *Manager) describeLayout(
 	client clientstate.Key, file object.FileID, locations []recovery.Location, epoch object.Epoch, access filehandle.Access,
 ) (nfs4.FlexFilesLayout, error) {
+	inode, err := m.Namespace.GetInode(file)
+	if err != nil {
+		return nfs4.FlexFilesLayout{}, err
+	}
+	return m.describeSizedLayout(client, inode.Size, locations, epoch, access)
+}
+
+func (m *Manager) describeSizedLayout(
+	client clientstate.Key, fileSize uint64, locations []recovery.Location, epoch object.Epoch, access filehandle.Access,
+) (nfs4.FlexFilesLayout, error) {
 	certificate, found := m.Sessions.GetCertificate(client)
 	if !found {
 		// The client was revoked during this request. It must get no filehandle that is valid without its certificate.
 		return nfs4.FlexFilesLayout{}, nfs4.ErrDelay
 	}
-	inode, err := m.Namespace.GetInode(file)
-	if err != nil {
-		return nfs4.FlexFilesLayout{}, err
-	}
 	user := writerUser
-	if access == filehandle.AccessRead {
+	if access.IsReadOnly() {
 		user = readerUser
 	}
 	mirrors := make([]nfs4.Mirror, len(locations))
@@ -340,7 +355,7 @@ func (m *Manager) describeLayout(
 		mirrors[index].DataServers = []nfs4.DataServer{{
 			DeviceID:    layoutstate.MakeDeviceID(location.Store, location.Boot),
 			Efficiency:  topEfficiency - uint32(index),
-			FileHandles: []nfs4.FileHandle{m.signFileHandle(location, epoch, access, inode.Size, certificate)},
+			FileHandles: []nfs4.FileHandle{m.signFileHandle(location, epoch, access, fileSize, certificate)},
 			User:        user,
 		}}
 	}

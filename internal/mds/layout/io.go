@@ -13,6 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/tails"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -29,6 +30,9 @@ func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Ep
 
 // Read serves a READ that a client sends to the metadata server. data is a prefix of buffer.
 func (m *Manager) Read(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, buffer []byte) (data []byte, eof bool, err error) {
+	if namespace.IsInSnapshot(file) {
+		return m.readSnapshotFile(ctx, client, file, offset, buffer)
+	}
 	count := uint64(len(buffer))
 	clear(buffer) // A file without mirrors, or a hole between surviving ranges, fills nothing.
 	var locations []recovery.Location

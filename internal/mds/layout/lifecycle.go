@@ -7,6 +7,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -115,6 +116,9 @@ func (m *Manager) loseClient(entry *filestate.Entry, client clientstate.Key) {
 
 // CheckExclusion returns NFS4ERR_DELAY while the writes of a revoked writer can still change file.
 func (m *Manager) CheckExclusion(file object.FileID) error {
+	if namespace.IsInSnapshot(file) {
+		return nil
+	}
 	entry, err := m.Files.Lock(file)
 	if err != nil {
 		return err

@@ -150,6 +150,7 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 		return err
 	}
 	entry.ChangeCount++
+	var cloneWait contentWait
 	err := m.awaitGrant(ctx, entry, waiter, func() error {
 		if isBlocked() {
 			return errFlushInterrupted
@@ -164,6 +165,9 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 			// The holder's own request follows its flush, or is part of it.
 			entry.File.EndExtendedHold()
 			m.Scheduler.Schedule(entry)
+		}
+		if err := m.checkContentUnshared(entry, waiter, &cloneWait); err != nil {
+			return err
 		}
 		return attempt()
 	})

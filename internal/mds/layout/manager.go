@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -89,6 +91,8 @@ type Manager struct {
 	// readRotation spreads the first readers of files over the mirrors.
 	readRotation atomic.Uint32
 	hotFiles     hotFiles
+	// contentClones runs one cloneForSnapshots for each file at a time.
+	contentClones singleflight.Group
 	// FlushRecords is changed only by the Manager, with the file's entry locked.
 	FlushRecords *flushrecords.Table
 	// These hold what only Linux hosts need.

@@ -6,6 +6,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -26,6 +27,10 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 	var deviceErrors []nfs4.DeviceError
 	for _, report := range args.FlexFiles.IOErrors {
 		deviceErrors = append(deviceErrors, report.Errors...)
+	}
+	if namespace.IsInSnapshot(file) {
+		m.reportSnapshotErrors(client, file, deviceErrors)
+		return result, nil
 	}
 	isInGrace, isAnonymous := m.Sessions.IsInGrace(client), args.StateID == nfs4.StateID{}
 	mayHideKilledWrite := false
@@ -89,6 +94,10 @@ func (m *Manager) endModes(entry *filestate.Entry, client clientstate.Key, mode 
 // ReportLayoutError records the errors of a LAYOUTERROR. They count as evidence,
 // because Linux does not repeat them in its LAYOUTRETURN.
 func (m *Manager) ReportLayoutError(client clientstate.Key, file object.FileID, args *nfs4.LayoutErrorArgs) error {
+	if namespace.IsInSnapshot(file) {
+		m.reportSnapshotErrors(client, file, args.Errors)
+		return nil
+	}
 	return m.UpdateFile(file, func(entry *filestate.Entry) error {
 		m.recordReport(entry, client, args.Errors)
 		return nil

@@ -15,6 +15,9 @@ import (
 // SeekContent serves a SEEK. It reports a hole only on the evidence of a mirror from which Read could
 // return the same range. In any doubt the rest of the file is data, and the client's reads decide.
 func (m *Manager) SeekContent(ctx context.Context, file object.FileID, offset uint64, seeksHole bool) (*nfs4.SeekResult, error) {
+	if namespace.IsInSnapshot(file) {
+		return m.seekSnapshotFile(ctx, file, offset, seeksHole)
+	}
 	// These are the results for a file without holes, and for one without data.
 	foundOffset := offset
 	offsetWithoutData := object.MaxLength
@@ -49,11 +52,16 @@ func (m *Manager) SeekContent(ctx context.Context, file object.FileID, offset ui
 		}
 		return nil
 	})
-	switch {
-	case err != nil && !errors.Is(err, recovery.ErrOnlyRangesSurvive):
+	if err != nil && !errors.Is(err, recovery.ErrOnlyRangesSurvive) {
 		return nil, toStatus(err, nfs4.ErrDelay)
-	case offset >= inode.Size, !seeksHole && foundOffset >= inode.Size:
+	}
+	return limitSeekResult(foundOffset, inode.Size, offset, seeksHole)
+}
+
+// limitSeekResult returns the result of a SEEK from offset that has reached foundOffset, in a file of size bytes.
+func limitSeekResult(foundOffset, size, offset uint64, seeksHole bool) (*nfs4.SeekResult, error) {
+	if offset >= size || !seeksHole && foundOffset >= size {
 		return nil, nfs4.ErrNXIO
 	}
-	return &nfs4.SeekResult{EOF: foundOffset >= inode.Size, Offset: min(foundOffset, inode.Size)}, nil
+	return &nfs4.SeekResult{EOF: foundOffset >= size, Offset: min(foundOffset, size)}, nil
 }

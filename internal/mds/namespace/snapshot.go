@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -89,9 +90,6 @@ func (n *Namespace) ListTreeSnapshots(directory object.FileID) (snapshots []Snap
 // BeginSnapshot fixes the names and attributes of a tree in a new snapshot with the Directory, Name and RequestID
 // of request. The caller must not begin another one before it has called FinishSnapshot or DeleteSnapshot.
 func (n *Namespace) BeginSnapshot(request Snapshot) (Snapshot, error) {
-	if err := CheckName(request.Name); err != nil {
-		return Snapshot{}, fmt.Errorf(`%w: name %q, expected 1 to %d bytes without "/", and neither "." nor ".."`, ErrInvalidSnapshot, request.Name, MaxNameLength)
-	}
 	if IsInSnapshot(request.Directory) {
 		return Snapshot{}, fmt.Errorf("%w: the directory is part of a snapshot", ErrInvalidSnapshot)
 	}
@@ -116,8 +114,11 @@ func (n *Namespace) publishNewSnapshot(snapshot *Snapshot, liveChunks []uint32) 
 		return err
 	}
 	defer t.release()
-	if err := t.checkNewSnapshot(directory, snapshot.Name); err != nil {
+	if err := cmp.Or(t.checkSnapshotRoot(directory), t.snapshots.checkName(snapshot)); err != nil {
 		return err
+	}
+	if len(t.snapshots.all) >= MaxSnapshotCount {
+		return fmt.Errorf("%w: the cluster has reached its limit of %d snapshots", ErrInvalidSnapshot, MaxSnapshotCount)
 	}
 	snapshot.ID, snapshot.State, snapshot.CreationTime = SnapshotID(n.leader.AllocateID()), SnapshotCreating, n.Now()
 	idSpace := t.snapshots.idSpace
@@ -146,48 +147,62 @@ func (t *transaction) checkSnapshotRoot(directory *Inode) error {
 	return nil
 }
 
-func (t *transaction) checkNewSnapshot(directory *Inode, name string) error {
-	switch {
-	case findSnapshotByName(t.snapshots.byDirectory[directory.ID], name) != nil:
-		return fmt.Errorf("%w: the directory already has a snapshot %q", ErrInvalidSnapshot, name)
-	case len(t.snapshots.all) >= MaxSnapshotCount:
-		return fmt.Errorf("%w: the cluster has reached its limit of %d snapshots", ErrInvalidSnapshot, MaxSnapshotCount)
-	}
-	return t.checkSnapshotRoot(directory)
+// FinishSnapshot makes a snapshot of BeginSnapshot readable.
+func (n *Namespace) FinishSnapshot(id SnapshotID) error {
+	return n.changeSnapshot(id, func(snapshot *Snapshot) { snapshot.State = SnapshotReady })
 }
 
-// FinishSnapshot makes a snapshot of BeginSnapshot readable.
-func (n *Namespace) FinishSnapshot(id SnapshotID) error { return n.advanceSnapshot(id, SnapshotReady) }
+// RenameSnapshot gives snapshot id another name. The IDs of its files stay.
+func (n *Namespace) RenameSnapshot(id SnapshotID, name string) error {
+	return n.changeSnapshot(id, func(snapshot *Snapshot) { snapshot.Name = name })
+}
 
 // DeleteSnapshot makes snapshot id unreadable, if it exists. CollectSnapshot then frees what only it has held.
 func (n *Namespace) DeleteSnapshot(id SnapshotID) error {
-	return n.advanceSnapshot(id, SnapshotDeleting)
+	if err := n.changeSnapshot(id, func(snapshot *Snapshot) { snapshot.State = SnapshotDeleting }); !errors.Is(err, syscall.ENOENT) {
+		return err
+	}
+	return nil
 }
 
-func (n *Namespace) advanceSnapshot(id SnapshotID, state SnapshotState) error {
+// changeSnapshot returns ENOENT if snapshot id has been deleted.
+func (n *Namespace) changeSnapshot(id SnapshotID, change func(*Snapshot)) error {
 	n.directoryMoveMutex.Lock()
 	defer n.directoryMoveMutex.Unlock()
 	current := n.snapshots.Load().findByID(id)
-	if current == nil || current.State >= state {
-		return nil
+	if current == nil || current.State == SnapshotDeleting {
+		return syscall.ENOENT
 	}
 	t, directory, err := n.lockInode(current.Directory)
 	if err != nil {
 		return err
 	}
 	defer t.release()
-	advanced := *current
-	advanced.State = state
-	t.setRecord(makeSnapshotKey(id), &advanced)
+	changed := *current
+	change(&changed)
+	if err := t.snapshots.checkName(&changed); err != nil {
+		return err
+	}
+	t.setRecord(makeSnapshotKey(id), &changed)
 	// Linux drops a negative entry for the snapshot directory only after a change of its parent.
 	t.markChanged(directory)
 	listing := getSnapshotDirectoryID(directory.ID)
 	t.changedSubjects = append(t.changedSubjects,
-		coherence.NewEntrySubject(directory.ID, coherence.SnapshotDirectoryName), coherence.NewEntrySubject(listing, current.Name),
-		coherence.NewAttributesSubject(listing), coherence.NewBoundarySubject(listing))
+		coherence.NewEntrySubject(directory.ID, coherence.SnapshotDirectoryName), coherence.NewAttributesSubject(listing), coherence.NewBoundarySubject(listing),
+		coherence.NewEntrySubject(listing, current.Name), coherence.NewEntrySubject(listing, changed.Name))
 	t.commit(nil, directory.ID)
 	// Readers of the snapshot directory wait for the lock of its parent.
-	n.snapshots.Store(newSnapshotTable(t.snapshots.replaceSnapshot(id, &advanced), t.snapshots.idSpace, n.leader.AllocateID()))
+	n.snapshots.Store(newSnapshotTable(t.snapshots.replaceSnapshot(id, &changed), t.snapshots.idSpace, n.leader.AllocateID()))
+	return nil
+}
+
+func (table *snapshotTable) checkName(snapshot *Snapshot) error {
+	if CheckName(snapshot.Name) != nil {
+		return fmt.Errorf(`%w: name %q, expected 1 to %d bytes without "/", and neither "." nor ".."`, ErrInvalidSnapshot, snapshot.Name, MaxNameLength)
+	}
+	if other := findSnapshotByName(table.byDirectory[snapshot.Directory], snapshot.Name); other != nil && other.ID != snapshot.ID {
+		return fmt.Errorf("%w: the directory already has a snapshot %q", ErrInvalidSnapshot, snapshot.Name)
+	}
 	return nil
 }
 

@@ -56,7 +56,7 @@ func (t *transaction) findContentHolders(file *Inode) holderSet {
 }
 
 // IsContentShared reports whether a snapshot holds the present content of the regular file id, which
-// must then not change. It returns ESTALE for a content file, which must never change.
+// must then not change. It returns ESTALE for a deleted file that snapshots have kept, whose handle a client may still have.
 func (n *Namespace) IsContentShared(id object.FileID) (bool, error) {
 	latest := n.snapshots.Load().latest
 	if latest == 0 {
@@ -65,7 +65,7 @@ func (n *Namespace) IsContentShared(id object.FileID) (bool, error) {
 	switch inode, err := n.GetInode(id); {
 	case err != nil:
 		return false, err
-	case inode.IsSnapshotContent():
+	case inode.getHistory().contentOwner == id:
 		return false, syscall.ESTALE
 	case inode.getHistory().contentAfter >= latest:
 		return false, nil

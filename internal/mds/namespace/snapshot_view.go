@@ -56,6 +56,7 @@ func (r snapshotReader) presentInode(file object.FileID) (Inode, error) {
 	if file == r.snapshot.Directory {
 		inode.Parent = getSnapshotDirectoryID(file)
 	}
+	inode.WasShortened = false
 	inode.NameRemovalCount, inode.trashCount, inode.quota, inode.history = 0, 0, quotaCharge{}, nil
 	return inode, err
 }

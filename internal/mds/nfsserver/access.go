@@ -40,7 +40,7 @@ func (c *compound) executeAccess(args *nfs4.AccessArgs) (*nfs4.AccessResult, err
 	if c.credentials.CheckXattrWrite(&inode) == nil {
 		granted |= nfs4.AccessXattrWrite
 	}
-	if c.peer.access.IsReadOnly {
+	if c.isReadOnly() {
 		granted &^= writeAccessBits
 	}
 	return &nfs4.AccessResult{Supported: supported, Access: granted & supported}, nil

@@ -91,9 +91,14 @@ func (c *compound) isTakeover(inode *namespace.Inode, changes namespace.Attribut
 		c.credentials.CheckAttributes(inode, changes) == nil
 }
 
-// checkReadOnly refuses a change through a read-only export. A replayed change was made earlier.
+// isReadOnly reports whether the export is read-only, or the current file is in a snapshot.
+func (c *compound) isReadOnly() bool {
+	return c.peer.access.IsReadOnly || namespace.IsInSnapshot(c.current.file)
+}
+
+// checkReadOnly refuses a change if isReadOnly. A replayed change was made earlier.
 func (c *compound) checkReadOnly(arguments nfs4.Args) error {
-	if c.peer.access.IsReadOnly && c.replayed == nil && needsWritableExport(arguments) {
+	if c.isReadOnly() && c.replayed == nil && needsWritableExport(arguments) {
 		return nfs4.ErrROFS
 	}
 	return nil

@@ -76,6 +76,8 @@ func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
 	switch {
 	case c.replayed != nil:
 		return nil
+	case namespace.IsInSnapshot(file) && errors.Is(err, syscall.ESTALE) && c.opens.GetAccess(c.client, file) != 0:
+		return nil // The snapshot has been deleted, and the client must still be able to close the file.
 	case err != nil || inode.LinkCount > 0 || c.isLayoutUpdateNext():
 		return err
 	}

@@ -20,9 +20,11 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/repair"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/snapshot"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/trash"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Backend implements admin.Backend. Like an NFS reply, every result waits until
@@ -47,6 +49,7 @@ type Backend struct {
 	Key          clusterkey.Key
 	Opens        *openstate.Table
 	Trash        *trash.Collector
+	Snapshots    *snapshot.Manager
 	// EncodeHistory is nil if this member records no history.
 	EncodeHistory func() (json.RawMessage, error)
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.
@@ -129,7 +132,16 @@ func (b *Backend) updateFileAt(path string, update func(*filestate.Entry) error)
 	if inode.Type != namespace.TypeRegular {
 		return fmt.Errorf("%w: %q is not a regular file", admin.ErrBadRequest, path)
 	}
-	return b.Layouts.UpdateFile(inode.ID, update)
+	return b.updateContent(inode.ID, update)
+}
+
+// updateContent runs update on the locked entry of the regular file id. For one in a snapshot, that is the entry of its content.
+func (b *Backend) updateContent(id object.FileID, update func(*filestate.Entry) error) error {
+	content, err := b.Namespace.ResolveContent(id)
+	if err != nil {
+		return err
+	}
+	return b.Layouts.UpdateFile(content, update)
 }
 
 // MoveMirror implements admin.Backend.

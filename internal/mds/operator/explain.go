@@ -113,10 +113,10 @@ func (b *Backend) describeEvent(event recovery.Event) string {
 
 // GetMirrors implements admin.Backend. It lists the mirrors that hold all saved data.
 func (b *Backend) GetMirrors(ctx context.Context, id object.FileID) (set admin.MirrorSet, err error) {
-	err = b.Layouts.UpdateFile(id, func(entry *filestate.Entry) error {
+	err = b.updateContent(id, func(entry *filestate.Entry) error {
 		file := entry.File
 		file.ObserveServers()
-		inode, err := b.Namespace.GetInode(id)
+		inode, err := b.Namespace.GetInode(file.ID)
 		set = admin.MirrorSet{Size: inode.Size, RequiredMirrorCount: file.MirrorCount, IsVerified: file.IsVerified()}
 		hasCompleteMirror := slices.ContainsFunc(file.Mirrors, func(mirror recovery.Mirror) bool { return mirror.IsComplete() })
 		for index, mirror := range file.ListObjects() {

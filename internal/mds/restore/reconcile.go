@@ -47,10 +47,12 @@ type foundObject struct {
 
 // backupFile is a file as the backup describes it, with the objects that exist now.
 type backupFile struct {
-	record      recovery.Record
-	inode       namespace.Inode
-	objects     []foundObject
-	isReachable func(object.StoreID) bool
+	record  recovery.Record
+	inode   namespace.Inode
+	objects []foundObject
+	// isInSnapshot means that a snapshot reads the objects of the file.
+	isInSnapshot bool
+	isReachable  func(object.StoreID) bool
 	// isRetired reports an unreachable store that is not expected back.
 	isRetired func(object.StoreID) bool
 	// epoch is the Serial of no object.
@@ -80,7 +82,7 @@ func (f *backupFile) reconcile() reconciliation {
 	result := f.makeEmptyResult()
 	// A file in the trash may have left it since the backup, so its expiry must not delete its objects.
 	result.record.OutlivesDeletion = f.inode.IsOnlyInTrash()
-	if f.inode.LinkCount == 0 && !f.inode.IsOnlyInTrash() {
+	if f.inode.LinkCount == 0 && !f.inode.IsOnlyInTrash() && !f.isInSnapshot {
 		// The MDS destroys an unlinked file, and would delete its mirrors.
 		return result
 	}

@@ -127,11 +127,14 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 	walk := fileWalk{
 		leader: leader, names: names, servers: servers, stored: stored, reportFile: config.ReportFile,
 		isPurged: map[object.FileID]bool{}, reportByTrashedFile: map[object.FileID]FileReport{},
-		summary: Summary{Term: term, ServerCount: len(servers), FileCounts: map[Outcome]int{}},
+		missingByContent: map[contentKey][]namespace.MissingContent{},
+		summary:          Summary{Term: term, ServerCount: len(servers), FileCounts: map[Outcome]int{}},
 	}
 	if err := walk.reconcileFiles(ctx); err != nil {
 		return Summary{}, err
 	}
+	walk.reportMissingContent()
+	names.RandomizeVersionIDs()
 	if err := names.FilterTrash(ctx, walk.finishTrashEntry); err != nil {
 		return Summary{}, err
 	}

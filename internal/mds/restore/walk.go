@@ -33,6 +33,8 @@ type fileWalk struct {
 	isPurged map[object.FileID]bool
 	// reportByTrashedFile holds the reports that wait for the path of a trash entry.
 	reportByTrashedFile map[object.FileID]FileReport
+	// missingByContent has the files of snapshots whose clone has not been found.
+	missingByContent map[contentKey][]namespace.MissingContent
 
 	// page holds the next files that have a record.
 	page    []object.FileID
@@ -111,8 +113,9 @@ func (w *fileWalk) isRetired(store object.StoreID) bool {
 func (w *fileWalk) reconcileFile(ctx context.Context, id object.FileID, objects []foundObject) error {
 	inode, err := w.names.GetInode(id)
 	if errors.Is(err, syscall.ESTALE) {
-		w.summary.OrphanCount += len(objects)
-		return nil
+		adoptedCount, err := w.adoptClone(id, objects)
+		w.summary.OrphanCount += len(objects) - adoptedCount
+		return err
 	} else if err != nil {
 		return err
 	}
@@ -121,6 +124,13 @@ func (w *fileWalk) reconcileFile(ctx context.Context, id object.FileID, objects 
 		return err
 	}
 	file := backupFile{record: stored.Record, inode: inode, objects: objects, isReachable: w.isReachable, isRetired: w.isRetired, epoch: getRestoreEpoch(w.summary.Term)}
+	var isShared bool
+	if !inode.IsSnapshotContent() {
+		if isShared, err = w.names.IsContentShared(id); err != nil {
+			return err
+		}
+	}
+	file.isInSnapshot = isShared || inode.IsSnapshotContent()
 	if err := file.compareDamagedObjects(func(pair objectPair) (bool, error) { return pair.hasEqualIntactBlocks(ctx) }); err != nil {
 		return err
 	}
@@ -128,6 +138,11 @@ func (w *fileWalk) reconcileFile(ctx context.Context, id object.FileID, objects 
 		return err
 	}
 	result := file.reconcile()
+	if isShared && result.mayDifferFromBackup() {
+		if err := w.detachSnapshots(id, &file.record); err != nil {
+			return err
+		}
+	}
 	if inode.IsOnlyInTrash() && result.outcome == OutcomeLost {
 		w.isPurged[id], result = true, file.makeEmptyResult()
 	}

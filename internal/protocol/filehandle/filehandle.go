@@ -24,7 +24,12 @@ const (
 	AccessPartial
 	// AccessIndirect permits no access to the object. The data server passes each call to the metadata server.
 	AccessIndirect
+	// AccessReadUnchanged is AccessRead until a write, a fence or a copy with a higher epoch reaches the object.
+	AccessReadUnchanged
 )
+
+// IsReadOnly reports whether a is AccessRead or AccessReadUnchanged.
+func (a Access) IsReadOnly() bool { return a == AccessRead || a == AccessReadUnchanged }
 
 // Handle is the signed content of a filehandle.
 type Handle struct {
@@ -104,7 +109,7 @@ func (s *Signer) Verify(store object.StoreID, encoded []byte) (Handle, error) {
 		return Handle{}, ErrMalformed
 	}
 	access := Access(encoded[versionOffset] & (1<<accessBitCount - 1))
-	if access < AccessRead || access > AccessIndirect {
+	if access < AccessRead || access > AccessReadUnchanged {
 		return Handle{}, ErrMalformed
 	}
 	if err := s.checkMAC(store, encoded); err != nil {

@@ -1,0 +1,113 @@
+// Package snapshot creates and deletes the snapshots of directory trees, and runs their schedules.
+// Package namespace stores them, and package layout clones their files. See journal/snapshots.md.
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	Namespace *namespace.Namespace
+	Files     *filestate.Table
+	Layouts   *layout.Manager
+	// ReleaseFile deletes a file that has no link, unless it is open or retained. ReleaseClosedFile does so also during grace.
+	ReleaseFile, ReleaseClosedFile func(object.FileID)
+	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.
+	AwaitInvalidations func()
+	// Confirmed is closed once the metadata is known to be current.
+	Confirmed <-chan struct{}
+	Logger    *slog.Logger
+}
+
+// Manager serves one leadership term. It is safe for concurrent use.
+type Manager struct {
+	Config
+	ctx context.Context
+	// creationToken holds one value while no snapshot is being created. RunCollection adds the first.
+	creationToken chan struct{}
+	// collectionDue and schedulesChanged wake RunCollection and RunSchedules.
+	collectionDue, schedulesChanged chan struct{}
+
+	mutex sync.Mutex
+	// creationByRequestID has the creations that are running, or have failed and were not reported yet.
+	creationByRequestID map[uint64]*creation
+	// errorBySchedule has the result of the latest run of each directory's schedule.
+	errorBySchedule map[object.FileID]error
+}
+
+// New returns a Manager, whose work ends with ctx.
+func New(ctx context.Context, config Config) *Manager {
+	return &Manager{
+		Config: config, ctx: ctx, creationToken: make(chan struct{}, 1), collectionDue: make(chan struct{}, 1), schedulesChanged: make(chan struct{}, 1),
+		creationByRequestID: map[uint64]*creation{}, errorBySchedule: map[object.FileID]error{},
+	}
+}
+
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// DeleteSnapshot makes snapshot id unreadable, if it exists. Its space is freed in the background.
+func (m *Manager) DeleteSnapshot(id namespace.SnapshotID) error {
+	err := m.Namespace.DeleteSnapshot(id)
+	sendSignal(m.collectionDue)
+	m.AwaitInvalidations()
+	return err
+}
+
+// RunCollection frees the space of deleted snapshots until ctx ends. The stored write intents must have been loaded.
+func (m *Manager) RunCollection(ctx context.Context) error {
+	select {
+	case <-m.Confirmed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := m.deleteInterruptedWork(); err != nil {
+		return err
+	}
+	m.creationToken <- struct{}{}
+	for {
+		for _, snapshot := range m.Namespace.ListSnapshots(namespace.SnapshotDeleting) {
+			if err := m.Namespace.CollectSnapshot(ctx, snapshot, m.ReleaseClosedFile); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-m.collectionDue:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// deleteInterruptedWork deletes the snapshots and clones that an earlier term has not finished. Nobody has seen them.
+func (m *Manager) deleteInterruptedWork() error {
+	targets, err := m.Namespace.ListInterruptedClones()
+	for _, snapshot := range m.Namespace.ListSnapshots(namespace.SnapshotCreating) {
+		err = errors.Join(err, m.Namespace.DeleteSnapshot(snapshot.ID))
+	}
+	for _, target := range targets {
+		err = errors.Join(err, m.Namespace.AbandonContentClone(target))
+		m.ReleaseClosedFile(target)
+	}
+	m.releaseDeferredOrphans()
+	return err
+}
+
+func (m *Manager) releaseDeferredOrphans() {
+	for _, file := range m.Namespace.TakeDeferredOrphans() {
+		m.ReleaseClosedFile(file)
+	}
+}

@@ -1,0 +1,261 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// maxParallelRestoreCount is the number of files that a restore clones at once.
+const maxParallelRestoreCount = 128
+
+var superuser namespace.Credentials
+
+// DiffSnapshots is Namespace.DiffSnapshots. A file that was only opened for writing counts as unchanged.
+func (m *Manager) DiffSnapshots(ctx context.Context, oldID, newID namespace.SnapshotID, visit func(*namespace.Difference) error) error {
+	return m.Namespace.DiffSnapshots(ctx, namespace.DiffRequest{Old: oldID, New: newID, HaveSameContent: m.haveSameContent, Visit: visit})
+}
+
+// haveSameContent reports whether two files are verified, and have equal digests.
+func (m *Manager) haveSameContent(first, second object.FileID) bool {
+	var statuses []object.Status
+	for _, file := range [...]object.FileID{first, second} {
+		// After an error, the files count as different.
+		_ = m.Layouts.UpdateFile(file, func(entry *filestate.Entry) error {
+			if entry.File.IsVerified() && !entry.File.HasIntent() {
+				statuses = append(statuses, object.Status{Length: entry.File.Length, Digest: entry.File.Digest})
+			}
+			return nil
+		})
+	}
+	return len(statuses) == 2 && statuses[0].HasSameContent(statuses[1])
+}
+
+// restoredDirectory is a live directory, and its counterpart in the snapshot that is restored.
+type restoredDirectory struct{ live, version object.FileID }
+
+// restoration is one RestoreSnapshot. It addresses files by their directories' IDs, so no symbolic link can lead it out of its tree.
+type restoration struct {
+	*Manager
+	ctx           context.Context
+	target        namespace.SnapshotID
+	reportFailure func(error)
+	clones        errgroup.Group
+	// directoryByPath has each directory whose attributes or entries are changed, with its ancestors.
+	directoryByPath map[string]restoredDirectory
+	// linkedFileByID has the live file that stands for each restored file with several names.
+	linkedFileByID map[object.FileID]object.FileID
+	// removedPaths go last, so that a renamed file can first get its old name back.
+	removedPaths []string
+	// skippedPrefix starts the paths below the latest directory that is removed or could not be created.
+	skippedPrefix string
+}
+
+// RestoreSnapshot applies to a live tree the differences from its snapshot current to its snapshot target. Each name changes
+// atomically, and the call can be repeated. It continues after a path has failed, and calls reportFailure serially for it.
+func (m *Manager) RestoreSnapshot(ctx context.Context, current, target namespace.SnapshotID, reportFailure func(error)) (changeCount int, err error) {
+	var failureMutex sync.Mutex
+	r := &restoration{
+		Manager: m, ctx: ctx, target: target, directoryByPath: map[string]restoredDirectory{}, linkedFileByID: map[object.FileID]object.FileID{},
+		reportFailure: func(err error) {
+			failureMutex.Lock()
+			defer failureMutex.Unlock()
+			reportFailure(err)
+		},
+	}
+	r.clones.SetLimit(maxParallelRestoreCount)
+	defer m.AwaitInvalidations()
+	err = m.DiffSnapshots(ctx, current, target, func(difference *namespace.Difference) error {
+		if changeCount++; r.skippedPrefix == "" || !strings.HasPrefix(difference.Path, r.skippedPrefix) {
+			r.checkResult(difference.Path, r.applyDifference(difference))
+		}
+		return nil
+	})
+	if err := cmp.Or(err, r.clones.Wait()); err != nil {
+		return 0, err
+	}
+	for _, removedPath := range r.removedPaths {
+		location, err := r.locatePath(removedPath)
+		if err == nil {
+			err = r.removeTree(location)
+		}
+		r.checkResult(removedPath, err)
+	}
+	for directoryPath, directory := range r.directoryByPath {
+		r.checkResult(directoryPath, m.Namespace.RestoreAttributes(directory.live, directory.version))
+	}
+	return changeCount, ctx.Err()
+}
+
+func (r *restoration) checkResult(filePath string, err error) {
+	if err != nil && r.ctx.Err() == nil {
+		r.reportFailure(fmt.Errorf("cannot restore %q: %w", "."+filePath, err))
+	}
+}
+
+// locatePath returns the live directory entry for filePath.
+func (r *restoration) locatePath(filePath string) (namespace.Location, error) {
+	parentPath, name := path.Split(filePath)
+	parent, err := r.findDirectory(strings.TrimSuffix(parentPath, "/"))
+	return namespace.Location{Directory: parent.live, Name: name}, err
+}
+
+// findDirectory returns the directory that the target snapshot has at directoryPath. It creates the live one if necessary.
+func (r *restoration) findDirectory(directoryPath string) (directory restoredDirectory, err error) {
+	if directory, found := r.directoryByPath[directoryPath]; found {
+		return directory, nil
+	}
+	if directoryPath == "" {
+		directory, err = r.findRoot()
+	} else {
+		directory, err = r.restoreDirectory(directoryPath)
+	}
+	if err == nil {
+		r.directoryByPath[directoryPath] = directory
+	}
+	return directory, err
+}
+
+func (r *restoration) findRoot() (root restoredDirectory, err error) {
+	snapshots := r.Namespace.ListSnapshots(namespace.SnapshotReady)
+	index := slices.IndexFunc(snapshots, func(snapshot namespace.Snapshot) bool { return snapshot.ID == r.target })
+	if index < 0 {
+		return root, syscall.ESTALE
+	}
+	root.live = snapshots[index].Directory
+	root.version, err = r.Namespace.GetVersionID(r.target, root.live)
+	return root, err
+}
+
+func (r *restoration) restoreDirectory(directoryPath string) (directory restoredDirectory, err error) {
+	parentPath, name := path.Split(directoryPath)
+	parent, err := r.findDirectory(strings.TrimSuffix(parentPath, "/"))
+	if err != nil {
+		return directory, err
+	}
+	version, err := r.Namespace.Lookup(superuser, parent.version, name)
+	if err != nil {
+		return directory, err
+	}
+	live, err := r.Namespace.Lookup(superuser, parent.live, name)
+	if errors.Is(err, syscall.ENOENT) || err == nil && live.Type != namespace.TypeDirectory {
+		live.ID, err = r.restoreName(namespace.Location{Directory: parent.live, Name: name}, version.ID, 0)
+	}
+	return restoredDirectory{live: live.ID, version: version.ID}, err
+}
+
+func (r *restoration) applyDifference(difference *namespace.Difference) error {
+	file := &difference.New
+	if file.Type == namespace.TypeDirectory {
+		_, err := r.findDirectory(difference.Path)
+		if err != nil {
+			r.skippedPrefix = difference.Path + "/"
+		}
+		return err
+	}
+	if r.skippedPrefix = difference.Path + "/"; file.ID == 0 {
+		r.removedPaths = append(r.removedPaths, difference.Path)
+		return nil
+	}
+	location, err := r.locatePath(difference.Path)
+	if err == nil && difference.Old.Type == namespace.TypeDirectory {
+		err = r.removeTree(location)
+	}
+	if err != nil {
+		return err
+	}
+	existing := r.linkedFileByID[file.ID]
+	// A special file has no content that could differ.
+	if existing == 0 && (len(difference.OldPaths) > 0 || file.Type != namespace.TypeRegular && file.ID == difference.Old.ID) {
+		existing = file.ID
+	}
+	if file.LinkCount > 1 {
+		r.linkedFileByID[file.ID], err = r.restoreFile(location, file, existing)
+		return err
+	}
+	r.clones.Go(func() error {
+		_, err := r.restoreFile(location, file, existing)
+		r.checkResult(difference.Path, err)
+		return nil
+	})
+	return nil
+}
+
+// restoreFile makes location refer to the live file existing, or to a new copy of file if that is 0 or no longer equal to it.
+func (r *restoration) restoreFile(location namespace.Location, file *namespace.Inode, existing object.FileID) (object.FileID, error) {
+	version, err := r.Namespace.GetVersionID(r.target, file.ID)
+	if err != nil {
+		return 0, err
+	}
+	if existing != 0 && (existing != file.ID || file.Type != namespace.TypeRegular || r.hasContentOf(existing, version)) {
+		if restored, err := r.restoreName(location, version, existing); !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.EXDEV) {
+			return restored, err
+		}
+	}
+	if file.Type != namespace.TypeRegular {
+		return r.restoreName(location, version, 0)
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, cloneTimeout)
+	defer cancel()
+	var restored object.FileID
+	err = r.Layouts.CopySnapshotFile(ctx, version, func(clone object.FileID) (err error) {
+		restored, err = r.restoreName(location, version, clone)
+		return err
+	})
+	return restored, explainCloneError(err)
+}
+
+// hasContentOf reports whether the live file still has the content of version, and no writer.
+func (r *restoration) hasContentOf(file, version object.FileID) bool {
+	content, err := r.Namespace.ResolveContent(version)
+	return err == nil && (content == file || r.haveSameContent(content, file))
+}
+
+func (r *restoration) restoreName(location namespace.Location, version, file object.FileID) (object.FileID, error) {
+	restored, orphan, err := r.Namespace.RestoreName(location, version, file)
+	if orphan != 0 {
+		r.ReleaseFile(orphan)
+	}
+	return restored, err
+}
+
+// removeTree removes what is at location, if anything.
+func (r *restoration) removeTree(location namespace.Location) error {
+	inode, err := r.Namespace.Lookup(superuser, location.Directory, location.Name)
+	var entries []namespace.Entry
+	for cookie, isEnd := uint64(0), inode.Type != namespace.TypeDirectory; err == nil && !isEnd; {
+		entries, isEnd, err = r.Namespace.ReadDirectory(superuser, inode.ID, cookie, namespace.MaxPageLength)
+		for _, entry := range entries {
+			if err := cmp.Or(r.ctx.Err(), r.removeTree(namespace.Location{Directory: inode.ID, Name: entry.Name})); err != nil {
+				return err
+			}
+			cookie = entry.Cookie
+		}
+	}
+	var result namespace.RemoveResult
+	if err == nil {
+		result, err = r.Namespace.Remove(superuser, location.Directory, location.Name, nil)
+	}
+	if result.Orphan != 0 {
+		r.ReleaseFile(result.Orphan)
+	}
+	switch {
+	case errors.Is(err, syscall.ENOENT), errors.Is(err, syscall.ESTALE):
+		return nil
+	case errors.Is(err, syscall.ENOTEMPTY) && len(r.Namespace.ListTreeSnapshots(inode.ID)) > 0:
+		return fmt.Errorf("the directory %q has snapshots of its own, so it stays", location.Name)
+	}
+	return err
+}

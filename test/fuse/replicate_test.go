@@ -1,0 +1,102 @@
+package fuse_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+)
+
+// replicateProject returns bytes_copied.
+func (c *mountedCluster) replicateProject(arguments ...string) int {
+	c.t.Helper()
+	var report struct {
+		BytesCopied int `json:"bytes_copied"`
+	}
+	require.NoError(c.t, json.Unmarshal([]byte(c.requireCommand(append([]string{"replicate", "--json", "/project"}, arguments...)...)), &report))
+	return report.BytesCopied
+}
+
+func (c *mountedCluster) requireReplica(directory string) {
+	c.t.Helper()
+	require.Equal(c.t, runScriptIn(c.t, c.getPath(0, "project"), describeTreeScript), runScriptIn(c.t, directory, describeTreeScript))
+}
+
+func TestReplicateSendsOnlyChangesAndRefusesForeignOnes(t *testing.T) {
+	for _, kind := range []string{"directory", "cluster"} {
+		t.Run(kind, func(t *testing.T) {
+			c := startCluster(t, clustertest.Options{MountCount: 1})
+			directory := filepath.Join(t.TempDir(), "replica")
+			arguments := []string{directory}
+			if kind == "cluster" {
+				second := startSerialCluster(t, clustertest.Options{MountCount: 1})
+				directory, arguments = second.getPath(0, "replica"), []string{"mirrorfs:/replica", "--destination-cluster", second.Directory()}
+			}
+			runScriptIn(t, c.getPath(0), createProjectScript)
+			require.Positive(t, c.replicateProject(arguments...))
+			c.requireReplica(directory)
+			require.Zero(t, c.replicateProject(arguments...))
+
+			runScriptIn(t, c.getPath(0), damageProjectScript)
+			c.replicateProject(arguments...)
+			c.requireReplica(directory)
+			runScriptIn(t, c.getPath(0, "project"), "mv run moved; touch sparse; ln sparse moved/sparse; echo new >renamed/new")
+			c.WaitUntilVerified() // Only its digest shows that the touched file was not written.
+			require.Equal(t, len("new\n"), c.replicateProject(arguments...))
+			c.requireReplica(directory)
+			require.Equal(t, "1\n", runScriptIn(t, c.getPath(0), "ls project/.snapshot | wc -l"))
+
+			writeFile(t, c.getPath(0, "project/renamed/log"), "changed")
+			for _, name := range []string{"foreign", "renamed/log"} {
+				writeFile(t, filepath.Join(directory, name), "not a replica")
+				_, err := c.RunCommand(append([]string{"replicate", "/project"}, arguments...)...)
+				require.ErrorContains(t, err, "replica/"+name)
+				require.Equal(t, "not a replica", readFile(t, filepath.Join(directory, name)))
+				require.NoError(t, os.Remove(filepath.Join(directory, name)))
+			}
+			c.replicateProject(arguments...)
+			c.requireReplica(directory)
+			if kind == "cluster" {
+				states, err := filepath.Glob(directory + "/.snapshot/*")
+				require.NoError(t, err)
+				require.Len(t, states, 1)
+				c.requireReplica(states[0])
+				writeFile(t, directory+"/moved/kept", "not a replica")
+				_, err = c.RunCommand(append([]string{"replicate", "/project"}, arguments...)...)
+				require.ErrorContains(t, err, "kept is not the file that it wrote")
+			}
+		})
+	}
+}
+
+func TestReplicateResumesAfterKillAndFurtherChanges(t *testing.T) {
+	const largeSize = 8 << 20
+	c, directory := startCluster(t, clustertest.Options{MountCount: 1}), t.TempDir()
+	require.NoError(t, os.Mkdir(c.getPath(0, "project"), 0o755))
+	// The first round interrupts the first run, and the second one an update.
+	for round := range 2 {
+		kept, dropped := fmt.Sprint("kept", round), fmt.Sprint("dropped", round)
+		runScriptIn(t, c.getPath(0, "project"), "touch "+kept+" "+dropped)
+		writeFile(t, c.getPath(0, "project/large"), string(generateData(uint64(round), largeSize)))
+		slow := startProgram(t, clustertest.GetExecutable(t), "replicate", "--cluster", c.Directory(), "--bandwidth-limit", "1KiB", "/project", directory)
+		waitUntil(t, "all files but the large one are copied", func() bool {
+			temporaries, _ := filepath.Glob(directory + "/.mirrorfs-cp-*")
+			finished, _ := filepath.Glob(fmt.Sprint(directory, "/[dk]*", round))
+			return len(temporaries) > 0 && len(finished) == 2
+		})
+		_, err := c.RunCommand("replicate", "/project", directory)
+		require.ErrorContains(t, err, "another replicate command")
+		slow.kill()
+
+		keptInode := statFile(t, filepath.Join(directory, kept)).Ino
+		require.NoError(t, os.Remove(c.getPath(0, "project", dropped)))
+		require.Equal(t, largeSize, c.replicateProject(directory))
+		c.requireReplica(directory)
+		require.Equal(t, keptInode, statFile(t, filepath.Join(directory, kept)).Ino)
+	}
+}
