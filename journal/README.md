@@ -107,6 +107,8 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 ## Metadata log, members and failover
 
 - [The metadata log](metadata-log.md)
+- [Changing the members of a running cluster](membership.md)
+- [A slow leader hands over](slow-leader.md)
 - [The MDS's cost and latency for a saved write](metadata-commit-path.md)
 - [The stall of a failover at the lab's load](failover-stall.md)
 

@@ -16,6 +16,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/setup"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/addresslist"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/nodename"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/supervisor"
@@ -150,11 +151,13 @@ func (f *dsFlags) completeConfig(ctx context.Context, global *globalFlags) (err 
 	if config.NFSListener, err = listenAndAdvertise("--nfs", f.nfsAddress, &config.AdvertisedNFSAddress); err != nil {
 		return err
 	}
-	adminConfig := admin.ClientConfig{Addresses: global.adminAddresses, TLS: config.Key.ClientTLSConfig()}
+	members := addresslist.New(global.adminAddresses)
+	config.SetMemberAddresses = members.SetLearned
+	adminConfig := admin.ClientConfig{AddressList: members, TLS: config.Key.ClientTLSConfig()}
 	config.Announce = admin.NewClient(adminConfig).Announce
 	config.ConfirmWrites = admin.NewClient(adminConfig).ConfirmWrites
 	config.ExecuteIndirectCall = admin.NewIndirectCallClient(adminConfig).ExecuteIndirectCall
-	interceptor := proxy.NewInterceptor(ctx, proxy.Config{Key: config.Key, AdminAddresses: global.adminAddresses, Logger: logger})
+	interceptor := proxy.NewInterceptor(ctx, proxy.Config{Key: config.Key, AdminAddresses: members, Logger: logger})
 	config.InterceptConnection = interceptor.InterceptConnection
 	return nil
 }

@@ -41,8 +41,10 @@ type mdsFlags struct {
 	config       mds.Config
 	adminAddress string
 	raftAddress  string
-	members      []string
-	exports      exportFlag
+	// hasRaftFlag means that raftAddress overrides the address in the entry of this member.
+	hasRaftFlag bool
+	members     []string
+	exports     exportFlag
 }
 
 func newMDSCommand(global *globalFlags) *cobra.Command {
@@ -58,6 +60,7 @@ For three members, give each the same three --member flags. SIGHUP reloads the c
 		Args:   cobra.NoArgs,
 		PreRun: ignoreHangups,
 		RunE: func(command *cobra.Command, _ []string) error {
+			options.hasRaftFlag = command.Flags().Changed("raft-listen")
 			if err := options.selectMember(command.Flags()); err != nil {
 				return err
 			}
@@ -87,10 +90,8 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 	if config.Monitoring, err = startMonitoring(f.metricsAddress, config.Logger); err != nil {
 		return err
 	}
-	if len(config.Members) > 1 {
-		if config.RaftListener, err = listenTCP("--raft-listen", f.raftAddress); err != nil {
-			return err
-		}
+	if err := f.openRaftPort(&config); err != nil {
+		return err
 	}
 	if err := validateAddresses("--nfs-listen", []string{f.nfsAddress}); err != nil {
 		return err
@@ -105,12 +106,19 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 	if len(config.Members) == 0 {
 		config.Members = []mds.Member{{
 			ID: config.MemberID, Name: setup.GetHost(f.nfsAddress),
-			NFSAddress: config.NFSListener.Addr().String(), AdminAddress: config.AdminListener.Addr().String(),
+			NFSAddress: config.NFSListener.Addr().String(), AdminAddress: config.AdminListener.Addr().String(), RaftAddress: f.raftAddress,
 		}}
 	}
 	// A member that does not lead forwards these calls.
 	operator := admin.NewClient(admin.ClientConfig{Addresses: []string{config.AdminListener.Addr().String()}, TLS: config.Key.ClientTLSConfig()})
 	defer operator.Close()
 	config.History = dashboard.NewRecorder(operator, filepath.Join(f.directory, "history.json"), config.Logger)
-	return ignoreShutdown(ctx, mds.Run(ctx, config))
+	config.CheckRaftAddress = func(address string) error {
+		listener, err := f.listenForPeers(address)
+		if err != nil {
+			return err
+		}
+		return listener.Close()
+	}
+	return ignoreShutdown(ctx, f.runMember(ctx, config))
 }

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/setup"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 )
 
 // selectMember parses --member. This member's entry is the default of the listening addresses.
@@ -65,4 +68,65 @@ func parseMembers(specifications []string) ([]mds.Member, error) {
 		members = append(members, mds.Member{ID: id, Name: name, NFSAddress: addresses[0], AdminAddress: addresses[1], RaftAddress: addresses[2]})
 	}
 	return members, nil
+}
+
+func (f *mdsFlags) listenForPeers(address string) (net.Listener, error) {
+	if f.hasRaftFlag {
+		address = f.raftAddress
+	}
+	return listenTCP("--raft-listen", address)
+}
+
+// openRaftPort gives config the stored members, if there are any, and a listener if it has peers.
+func (f *mdsFlags) openRaftPort(config *mds.Config) error {
+	stored, err := metastore.LoadMembership(config.Directory)
+	if err != nil {
+		return err
+	}
+	if stored.Version != 0 {
+		config.Members = stored.Members
+	}
+	for _, member := range config.Members {
+		if member.ID == config.MemberID && len(config.Members) > 1 && !member.IsVacant() {
+			config.RaftListener, err = f.listenForPeers(member.RaftAddress)
+		}
+	}
+	return err
+}
+
+// runMember starts the member again whenever the number of members or votes has changed. Clients wait in the backlog meanwhile.
+func (f *mdsFlags) runMember(ctx context.Context, config mds.Config) (err error) {
+	nfsListener, adminListener := config.NFSListener, config.AdminListener
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() {
+		nfsListener.Close()
+		adminListener.Close()
+	})
+	for err == nil {
+		if config.NFSListener, err = duplicateListener(nfsListener); err != nil {
+			return err
+		}
+		if config.AdminListener, err = duplicateListener(adminListener); err != nil {
+			return err
+		}
+		switch err = mds.Run(ctx, config); {
+		case errors.Is(err, metastore.ErrRemoved):
+			config.Logger.Warn("the member stops", "reason", err)
+			return nil // A service manager would restart it after an error.
+		case !errors.Is(err, metastore.ErrMembersChanged):
+			return err
+		}
+		err = f.openRaftPort(&config)
+	}
+	return err
+}
+
+func duplicateListener(listener net.Listener) (net.Listener, error) {
+	file, err := listener.(*net.TCPListener).File()
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return net.FileListener(file)
 }

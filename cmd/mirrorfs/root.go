@@ -82,6 +82,7 @@ func newRootCommand() *cobra.Command {
 		newAcceptUnsavedCommand(global),
 		newExportCommand(global),
 		newHostCommand(global),
+		newMemberCommand(global),
 		newQuotaCommand(global),
 		newTrashCommand(global),
 		newSnapshotCommand(global),

@@ -39,6 +39,10 @@ func printStatus(output io.Writer, status admin.Status) {
 		summary.addRow("Metadata server:", fmt.Sprintf("%s (%s, member %d, term %d)", status.MDSAddress, status.GetLeaderName(), status.LeaderID, status.Term))
 	}
 	for _, member := range status.Members {
+		if member.State == admin.MemberVacant {
+			summary.addRow(fmt.Sprintf("Member %d:", member.ID), "vacant; see mirrorfs member add")
+			continue
+		}
 		summary.addRow(fmt.Sprintf("Member %d:", member.ID),
 			fmt.Sprintf("%s, %s, name %s, version %s", member.NFSAddress, member.State, member.Name, cmp.Or(member.Version, "unknown")))
 	}

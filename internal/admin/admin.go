@@ -16,6 +16,7 @@ import (
 type Backend interface {
 	Exports
 	Hosts
+	Members
 	Operations
 	Snapshots
 	StopChecks

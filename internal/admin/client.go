@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/addresslist"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -33,7 +34,9 @@ const (
 type ClientConfig struct {
 	// Addresses has the host:port of the operator API of every MDS member.
 	Addresses []string
-	TLS       *tls.Config
+	// AddressList, if not nil, replaces Addresses.
+	AddressList *addresslist.List
+	TLS         *tls.Config
 	// RetryTimeout is how long a call is repeated while no member is
 	// available. Each member is tried at least once.
 	RetryTimeout time.Duration
@@ -51,6 +54,9 @@ var _ Backend = (*Client)(nil)
 
 // NewClient returns a Client, which connects at its first call.
 func NewClient(config ClientConfig) *Client {
+	if config.AddressList == nil {
+		config.AddressList = addresslist.New(config.Addresses)
+	}
 	return &Client{config: config, httpClient: &http.Client{
 		Timeout: attemptTimeout,
 		Transport: &http.Transport{
@@ -139,7 +145,8 @@ func (c *Client) call(ctx context.Context, path string, parameters, reply any) e
 
 // callWithRetries tries the members in turn, until one is available or RetryTimeout has elapsed.
 func (c *Client) callWithRetries(ctx context.Context, attempt func(address string) error) error {
-	memberCount := len(c.config.Addresses)
+	addresses, _ := c.config.AddressList.WatchAddresses()
+	memberCount := len(addresses)
 	if memberCount == 0 {
 		return fmt.Errorf("ClientConfig.Addresses is empty: %w", ErrBadRequest)
 	}
@@ -147,9 +154,9 @@ func (c *Client) callWithRetries(ctx context.Context, attempt func(address strin
 	var explanation, keyError error
 	otherKeyCount := 0
 	deadline := time.Now().Add(c.config.RetryTimeout)
-	index := int(c.memberIndex.Load())
+	index := int(c.memberIndex.Load()) % memberCount
 	for attemptCount := 1; ; attemptCount++ {
-		err := attempt(c.config.Addresses[index])
+		err := attempt(addresses[index])
 		if _, hasOtherKey := errors.AsType[*tls.CertificateVerificationError](err); hasOtherKey {
 			// One member may have missed a key rotation.
 			if otherKeyCount++; otherKeyCount == memberCount && attemptCount == memberCount {

@@ -60,6 +60,7 @@ func NewHandler(backend Backend) http.Handler {
 	})
 	registerExports(mux, backend)
 	registerHosts(mux, backend)
+	registerMembers(mux, backend)
 	registerOperations(mux, backend)
 	registerSnapshots(mux, backend)
 	registerStopChecks(mux, backend)

@@ -136,6 +136,8 @@ const (
 	MemberWaiting MemberState = "waiting"
 	// MemberPartitioned is the state of both followers if they have caught up, but one cannot reach the other.
 	MemberPartitioned MemberState = "partitioned"
+	// MemberVacant is the state of an ID whose member has been removed.
+	MemberVacant MemberState = "vacant"
 )
 
 func (s MemberState) isCurrent() bool { return s == MemberLeader || s == MemberFollower }
@@ -149,6 +151,7 @@ type Member struct {
 	State        MemberState `json:"state"`
 	NFSAddress   string      `json:"nfs_address"`
 	AdminAddress string      `json:"admin_address"`
+	RaftAddress  string      `json:"raft_address"`
 }
 
 // GraceStatus describes the grace period after an MDS restart.

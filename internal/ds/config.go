@@ -59,6 +59,8 @@ type Config struct {
 	Announce func(context.Context, control.Identity) error
 	// ExecuteIndirectCall sends a call to the MDS. It may be nil.
 	ExecuteIndirectCall func(context.Context, object.IndirectCall) (object.IndirectResult, error)
+	// SetMemberAddresses receives control.ProbeRequest.MemberAddresses. It may be nil.
+	SetMemberAddresses func([]string)
 	// ConfirmWrites sends queries to the MDS. It may be nil.
 	ConfirmWrites func(context.Context, []object.WriteQuery) ([]object.WritePosition, error)
 	// InterceptConnection gets each NFS connection first. If it returns true, it has served

@@ -43,6 +43,9 @@ func (s controlService) Probe(_ context.Context, request control.ProbeRequest) (
 	s.lastProbeTime.Store(new(time.Now()))
 	s.leases.applyRenewal(request.Lease)
 	s.state.changeState(func(state *serviceState) { state.advanceHistory(request.History) })
+	if s.config.SetMemberAddresses != nil {
+		s.config.SetMemberAddresses(request.MemberAddresses)
+	}
 	s.readWatermark.Raise(request.Watermark)
 	s.store.RaiseWatermark(request.TombstoneWatermark)
 	history := s.state.getDurableState().history

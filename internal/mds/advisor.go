@@ -12,7 +12,7 @@ import (
 func (s *service) newAdvisor() *proxy.Advisor {
 	self, _ := s.config.findMember(s.config.MemberID)
 	return proxy.NewAdvisor(proxy.AdvisorConfig{
-		ClusterID: s.registry.GetClusterID(), LeaderAddress: self.NFSAddress,
+		ClusterID: s.registry.GetClusterID(), LeaderAddress: self.NFSAddress, ListMembers: s.config.listStoredNFSAddresses,
 		CountClients: s.sessions.CountRecordedClients, ListDataServers: s.listForwarderCandidates,
 	})
 }

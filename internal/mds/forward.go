@@ -35,13 +35,16 @@ func (n *node) acceptTLS(ctx context.Context, connection net.Conn) (*tls.Conn, e
 	return stream, stream.HandshakeContext(ctx)
 }
 
-// makeAnnouncement describes this member, which has won an election.
-func (n *node) makeAnnouncement() proxy.Announcement {
-	announcement := proxy.Announcement{Term: n.store.GetStatus().Term}
+// announceLeader describes this member, which has won an election. ctx ends with the term.
+func (n *node) announceLeader(ctx context.Context, connection *tls.Conn) {
+	membership, changed := n.store.WatchMembership()
+	announcement := proxy.Announcement{Term: n.store.GetStatus().Term, MemberAddresses: n.config.listStoredAdminAddresses(), MemberVersion: membership.Version}
 	if self, found := n.config.findMember(n.config.MemberID); found && len(n.config.Members) > 1 {
 		announcement.AdminAddress = self.AdminAddress
 	}
-	return announcement
+	ctx, cancel := proxy.WithLeader(ctx, changed)
+	defer cancel()
+	proxy.AnnounceLeader(ctx, connection, announcement)
 }
 
 // serveForwarder serves the clients of a forwarder as if they had connected to the NFS port.

@@ -12,6 +12,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/addresslist"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
@@ -44,7 +45,7 @@ func RunGateway(ctx context.Context, config GatewayConfig) {
 	g := &gateway{
 		port:      newNFSPort(config.MaxHostConnectionCount, logger),
 		filter:    config.Exports,
-		forwarder: proxy.NewForwarder(proxy.Config{Key: config.Key, AdminAddresses: config.AdminAddresses, Logger: logger}, proxy.GatewayProtocol),
+		forwarder: proxy.NewForwarder(proxy.Config{Key: config.Key, AdminAddresses: addresslist.New(config.AdminAddresses), Logger: logger}, proxy.GatewayProtocol),
 	}
 	g.port.route = g.routeConnection
 	defer config.Monitoring.Register(g)()

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,16 +39,6 @@ const (
 // MaxMirrorCount is the largest mirror count of a file.
 const MaxMirrorCount = 3
 
-// Member holds the addresses of one MDS member.
-type Member struct {
-	ID uint64
-	// Name identifies the member to the operator.
-	Name         string
-	NFSAddress   string
-	AdminAddress string
-	RaftAddress  string
-}
-
 // HistoryRecorder records the dashboard's history.
 type HistoryRecorder interface {
 	// Run is called only while the member holds the lock of its directory.
@@ -60,12 +51,14 @@ type Config struct {
 	Directory string
 	Key       clusterkey.Key
 	MemberID  uint64
-	// Members lists every member, this one included.
+	// Members lists every member, this one included. The stored members replace it.
 	Members       []Member
 	NFSListener   net.Listener
 	AdminListener net.Listener
 	// RaftListener is nil if there is only one member.
 	RaftListener net.Listener
+	// CheckRaftAddress is that of operator.MemberChanges.
+	CheckRaftAddress func(address string) error
 	// Exports admits NFS clients, together with the rules that the cluster stores. Nil selects export.GetDefaultRules.
 	Exports export.Rules
 	// MaxHostConnectionCount limits the NFS connections and the client IDs of one address.
@@ -85,6 +78,8 @@ type Config struct {
 	// Monitoring receives the member's metrics and readiness. It may be nil.
 	Monitoring *monitoring.Endpoint
 	Logger     *slog.Logger
+
+	watchMembership func() (metastore.Membership, <-chan struct{})
 }
 
 func (c *Config) applyDefaults() {
@@ -106,15 +101,6 @@ func checkMirrorCount(count uint32) error {
 	return nil
 }
 
-func (c *Config) findMember(id uint64) (Member, bool) {
-	for _, member := range c.Members {
-		if member.ID == id {
-			return member, true
-		}
-	}
-	return Member{}, false
-}
-
 // node is one running member.
 type node struct {
 	config    Config
@@ -131,7 +117,7 @@ type node struct {
 	serviceStarted atomic.Pointer[chan struct{}]
 }
 
-// Run serves until ctx ends, which returns nil, or until the member fails.
+// Run serves until ctx ends, which returns nil, or until the member fails. After metastore.ErrMembersChanged, the caller must run it again.
 func Run(ctx context.Context, config Config) error {
 	defer config.NFSListener.Close()
 	defer config.AdminListener.Close()
@@ -142,7 +128,7 @@ func Run(ctx context.Context, config Config) error {
 	if shortest := min(config.LeasePeriod, config.GracePeriod, config.RecallTimeout, config.DeadServerTimeout, config.ExtraMirrorTimeout); shortest < 0 {
 		return fmt.Errorf("a period or timeout is %v, expected a positive duration", shortest)
 	}
-	if _, found := config.findMember(config.MemberID); !found {
+	if !slices.ContainsFunc(config.Members, func(member Member) bool { return member.ID == config.MemberID }) {
 		return fmt.Errorf("member ID %d is not among the %d members", config.MemberID, len(config.Members))
 	}
 	peers := map[uint64]string{}
@@ -163,6 +149,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	// Connections wait for their commits, which may need witnesses or members that no longer answer.
 	defer context.AfterFunc(ctx, store.Stop)()
+	config.watchMembership = store.WatchMembership
 	n := &node{config: config, store: store}
 	n.authority = hostcert.NewAuthority(config.Key)
 	n.nfsPort = newNFSPort(config.MaxHostConnectionCount, config.Logger)
@@ -175,7 +162,7 @@ func Run(ctx context.Context, config Config) error {
 	var tasks sync.WaitGroup
 	n.leaderless, n.leaderlessServer = &serverregistry.Leaderless{Store: store, TLS: config.Key.ClientTLSConfig()}, newHTTPServer(runCtx, &n.config)
 	tasks.Go(func() {
-		n.leaderlessServer.serveCalls(admin.NewLeaderlessHandler(operator.LeaderlessBackend{Members: config.describeMembers(), Servers: n.leaderless}))
+		n.leaderlessServer.serveCalls(admin.NewLeaderlessHandler(operator.LeaderlessBackend{GetMembership: n.config.getMembership, Servers: n.leaderless}))
 	})
 	tasks.Go(func() { n.forwardDeclarations(runCtx) })
 	if config.History != nil {

@@ -31,18 +31,12 @@ type operatorServer struct {
 	backend *operator.Backend
 }
 
-func (c *Config) describeMembers() (members []admin.Member) {
-	for _, member := range c.Members {
-		members = append(members, admin.Member{ID: member.ID, Name: member.Name, NFSAddress: member.NFSAddress, AdminAddress: member.AdminAddress})
-	}
-	return members
-}
-
 func newOperatorServer(s *service) *operatorServer {
 	self, _ := s.config.findMember(s.config.MemberID)
 	backend := &operator.Backend{
 		MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,
-		Members: s.config.describeMembers(), Store: s.store, Leader: s.leader, Registry: s.registry, Sessions: s.sessions, Namespace: s.namespace,
+		Members: operator.MemberChanges{GetMembership: s.config.getMembership, CheckRaftAddress: s.config.CheckRaftAddress, AdviceTime: time.Now()},
+		Store:   s.store, Leader: s.leader, Registry: s.registry, Sessions: s.sessions, Namespace: s.namespace,
 		Files: s.files, Repairs: s.repairs, Layouts: s.layouts, GetLatencies: s.nfs.GetLatencies, Trash: s.trash, Snapshots: s.snapshots,
 		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(), Exports: s.exports, Key: s.config.Key,
 		Usage: &accounting.Sampler{Ledger: s.nfs.GetLedger(), TakeServerReports: s.registry.TakeUsageReports},

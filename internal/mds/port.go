@@ -137,7 +137,7 @@ func (n *node) serveKeyHolder(termCtx context.Context, stream *tls.Conn) {
 	protocol := stream.ConnectionState().NegotiatedProtocol
 	if protocol == proxy.AnnouncementProtocol {
 		// This precedes the service, so that forwarders and their clients reconnect while it starts.
-		proxy.AnnounceLeader(termCtx, stream, n.makeAnnouncement())
+		n.announceLeader(termCtx, stream)
 		return
 	}
 	switch s := n.awaitService(termCtx, stream.NetConn()); {

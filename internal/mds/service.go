@@ -60,8 +60,8 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 		return nil, err
 	}
 	s.registry, err = serverregistry.Start(ctx, serverregistry.Config{
-		InitialWatermark: exportsEpoch,
-		Leader:           leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
+		InitialWatermark: exportsEpoch, ListMemberAddresses: s.config.listStoredAdminAddresses,
+		Leader: leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
 	})
 	if err != nil {
 		return nil, err

@@ -101,6 +101,10 @@ func (c *testCluster) startMember(members []localcluster.Node, index int) (kill 
 	for index, member := range members {
 		arguments = append(arguments, "--member", fmt.Sprintf("%d=%s,%s,%s", index+1, member.NFSAddress, member.AdminAddress, member.RaftAddress))
 	}
+	return c.startProcess(append(arguments, "--export", "127.0.0.0/8,no-root-squash")...)
+}
+
+func (c *testCluster) startProcess(arguments ...string) (kill func()) {
 	process := exec.Command(clustertest.GetExecutable(c.t), arguments...)
 	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(c.t, process.Start())

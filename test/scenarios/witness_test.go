@@ -112,7 +112,7 @@ func (c *cluster) cutPowerAndRestartOthers(random *rand.Rand, lostNames []string
 	for _, node := range c.Nodes() {
 		names = append(names, node.Name)
 	}
-	c.applyToNodes(c.KillNode, names...)
+	c.applyToNodes(c.KillNode, slices.DeleteFunc(slices.Clone(names), c.isStopped)...)
 	for _, index := range random.Perm(len(names)) {
 		if !slices.Contains(lostNames, names[index]) {
 			c.applyToNodes(c.StartNode, names[index])

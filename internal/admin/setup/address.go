@@ -91,9 +91,9 @@ func joinHostPort(host string, port int) string { return net.JoinHostPort(host, 
 // hostNamePattern requires a letter, so that a mistyped IPv4 address is no name.
 var hostNamePattern = regexp.MustCompile(`^[\w.-]*[[:alpha:]][\w.-]*$`)
 
-// isHost reports whether text is a host name or a specific IP address. It resolves
+// IsHost reports whether text is a host name or a specific IP address. It resolves
 // nothing, because a configuration can be written before its hosts exist.
-func isHost(text string) bool {
+func IsHost(text string) bool {
 	if address, err := netip.ParseAddr(text); err == nil {
 		return !address.IsUnspecified()
 	}

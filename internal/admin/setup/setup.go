@@ -92,7 +92,7 @@ func (c Cluster) renderConfig(keyPath string) ([]byte, error) {
 		}
 	}
 	for index, host := range c.MemberHosts {
-		if !isHost(host) || slices.Index(c.MemberHosts, host) != index {
+		if !IsHost(host) || slices.Index(c.MemberHosts, host) != index {
 			return nil, fmt.Errorf("metadata server %q, expected the name or IP address of one host, without a port and listed once", host)
 		}
 		nfsAddress := joinHostPort(host, int(c.NFSPort))

@@ -204,5 +204,5 @@ func (c *connector) getTickLimit() int {
 // hasAlternatives reports whether there is more than one endpoint.
 func (c *connector) hasAlternatives() bool {
 	advice := c.advice.Load()
-	return len(c.addresses) > 1 || (advice != nil && len(advice.Forwarders) > 0)
+	return len(c.addresses) > 1 || (advice != nil && len(advice.Forwarders)+len(advice.Members) > 0)
 }

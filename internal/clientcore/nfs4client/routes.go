@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/addresslist"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
@@ -28,14 +29,14 @@ type endpoint struct {
 }
 
 // listEndpoints returns the endpoints in the order of preference: the advised
-// forwarders or the advised leader, and then the other configured addresses.
-// A leader whose address is not configured is left out, because it may be unreachable.
+// forwarders or the advised leader, and then the other advised and configured members.
+// A leader whose address is neither is left out, because it may be unreachable.
 func (c *connector) listEndpoints() (endpoints []endpoint) {
 	advice := cmp.Or(c.advice.Load(), new(route.Advice))
 	for _, address := range advice.Forwarders {
 		endpoints = append(endpoints, endpoint{address: address, isForwarder: true})
 	}
-	for _, address := range c.addresses {
+	for _, address := range addresslist.Merge(advice.Members, c.addresses) {
 		index := len(endpoints)
 		if address == advice.Leader {
 			index = 0
@@ -48,9 +49,9 @@ func (c *connector) listEndpoints() (endpoints []endpoint) {
 // recordAdvice keeps the forwarders that this client prefers. It uses rendezvous
 // hashing, so only the clients of a forwarder move when that one joins or leaves.
 func (c *connector) recordAdvice(advice *route.Advice) {
-	slices.SortFunc(advice.Forwarders, func(a, b string) int {
-		return cmp.Compare(maphash.String(c.seed, a), maphash.String(c.seed, b))
-	})
+	compareHashes := func(a, b string) int { return cmp.Compare(maphash.String(c.seed, a), maphash.String(c.seed, b)) }
+	slices.SortFunc(advice.Members, compareHashes)
+	slices.SortFunc(advice.Forwarders, compareHashes)
 	advice.Forwarders = advice.Forwarders[:min(len(advice.Forwarders), triedForwarderCount)]
 	c.advice.Store(advice)
 }

@@ -46,6 +46,8 @@ type memberReport struct {
 // index. The leader discards the responses of its earlier incarnations.
 type admission struct {
 	peerIDs []uint64
+	// isSoleVoter means that no commit has depended on the peers, so their reports do not count.
+	isSoleVoter bool
 	// floorsByPeer holds one report of each peer, made after this member started.
 	floorsByPeer map[uint64]memberReport
 	hasJoined    bool
@@ -56,7 +58,7 @@ type admission struct {
 // sufficient floor, and a peer can lose an uncommitted suffix that no log would reach again.
 func (a *admission) recordReport(peerID uint64, report memberReport) {
 	floor, found := a.floorsByPeer[peerID]
-	if !a.hasJoined || !found || report.Last.compare(floor.Last) < 0 {
+	if !a.isSoleVoter && (!a.hasJoined || !found || report.Last.compare(floor.Last) < 0) {
 		a.floorsByPeer[peerID], a.isCaughtUp = report, false
 	}
 }
@@ -84,7 +86,7 @@ func (a *admission) tryJoin(state memberState, last entryID) (memberState, error
 		report := a.floorsByPeer[id]
 		return report.IsVoter && report.Last.Index > 0 && !report.IsSeed
 	})
-	if len(missingIDs) > 0 && !hasPeerWithLog {
+	if len(missingIDs) > 0 && !hasPeerWithLog && !a.isSoleVoter {
 		return state, fmt.Errorf("members %v must be reachable, unless one peer already holds the metadata; "+
 			"to replace a lost member, start an empty one with its ID", missingIDs)
 	}

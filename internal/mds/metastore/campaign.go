@@ -107,7 +107,7 @@ func (n *node) beginRecording(current *campaign) {
 		sets = append(sets, current.config.ListSets()...)
 	}
 	ctx, endCalls := context.WithCancel(n.supervisor.ctx)
-	current.stage, current.election, current.endCalls = campaignRecording, quorum.NewElection(current.term, len(n.config.Peers), sets), endCalls
+	current.stage, current.election, current.endCalls = campaignRecording, quorum.NewElection(current.term, len(n.config.listVoterIDs()), sets), endCalls
 	witnesses := current.election.ListWitnesses()
 	current.untriedCount = len(witnesses)
 	for _, target := range witnesses {
@@ -214,7 +214,7 @@ func (n *node) describeMissingWitnesses(current *campaign) string {
 		return "the witnesses cannot confirm the metadata of two members; start the third"
 	}
 	remedy := "start them, or declare them dead"
-	if len(current.votes) < len(n.config.Peers) {
+	if len(current.votes) < len(n.config.listVoterIDs()) {
 		remedy = "start them, or the third member"
 	}
 	return fmt.Sprintf("too few witnesses confirm the metadata, because [%s] do not answer; %s", strings.Join(names, ", "), remedy)

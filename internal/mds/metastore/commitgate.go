@@ -35,8 +35,12 @@ func (n *node) updateTrust() {
 
 func (n *node) handleAcknowledgment(message *raftpb.Message) {
 	current := n.leadership
-	sender := current.gate.GetMember(message.GetFrom())
+	sender, isVoter := current.getProgress(message.GetFrom())
 	sender.DurableIndex, sender.IsTrusted = max(sender.DurableIndex, message.GetIndex()), isSenderTrusted(message)
+	if !isVoter {
+		n.stepRaft(message)
+		return
+	}
 	majorityIndex := current.gate.GetMajorityIndex()
 	// An entry of an earlier term can still be replaced, however many members hold it.
 	if majorityIndex >= current.firstIndex {
@@ -67,7 +71,7 @@ func (n *node) passAcknowledgments(senderID uint64) {
 // handleHeartbeatResponse lets only a trusted member confirm a read, because another may have forgotten a later leader.
 func (n *node) handleHeartbeatResponse(message *raftpb.Message) {
 	current := n.leadership
-	sender := current.gate.GetMember(message.GetFrom())
+	sender, _ := current.getProgress(message.GetFrom())
 	if sender.IsTrusted = isSenderTrusted(message); !sender.IsTrusted {
 		message.Context = nil
 		if current.leader != nil && min(sender.DurableIndex, n.state.Commit) == current.proposedIndex {

@@ -24,7 +24,7 @@ type Config struct {
 	// MemberID identifies this member in Peers. With one member, 0 means 1.
 	MemberID uint64
 	// Peers maps the IDs of all members, this one included, to their Raft addresses. It has three
-	// entries, or at most one for a one-member cluster. The IDs are fixed at the first Open.
+	// entries, or at most one for a one-member cluster. Only Leader.SetMembers changes the IDs.
 	Peers map[uint64]string
 	// Listener accepts connections from the other members, and may be nil with one member. The
 	// Store closes it, also when Open fails.
@@ -46,6 +46,8 @@ type Config struct {
 	Logger *slog.Logger
 
 	tuning tuning
+	// membership is the stored one at Open.
+	membership Membership
 }
 
 // tuning holds the dependencies and limits that only tests change. A zero field is the default.
@@ -59,6 +61,7 @@ type tuning struct {
 	checkpointCost int64
 	// stallTimeout is how long a log write may take before the member stops communicating.
 	stallTimeout time.Duration
+	readCPUTime  func() time.Duration
 }
 
 func (c *Config) applyDefaults() {
@@ -75,6 +78,9 @@ func (c *Config) applyDefaults() {
 		c.tuning.dial = func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 			return dialer.DialContext(ctx, "tcp", address)
 		}
+	}
+	if c.tuning.readCPUTime == nil {
+		c.tuning.readCPUTime = readCPUTimePerCore
 	}
 	c.tuning.segmentBytes = cmp.Or(c.tuning.segmentBytes, 4<<20)
 	c.tuning.retainedSegmentCount = cmp.Or(c.tuning.retainedSegmentCount, 64)

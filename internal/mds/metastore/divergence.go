@@ -33,6 +33,7 @@ type commitSummary struct {
 	LatestTerm TermRecord
 	// DivergentIncarnation is that of the receiver if the sender has found a conflict with it.
 	DivergentIncarnation uint64
+	Membership           Membership
 }
 
 // comparison is what a member knows about the commits of one peer.
@@ -60,7 +61,7 @@ func (n *node) sendCommitSummary(peerID uint64) {
 	receiver := n.peersByID[peerID]
 	applied, terms := n.loadCommits()
 	summary := commitSummary{LineageID: n.state.LineageID, Term: n.state.Term, Applied: applied, DivergentIncarnation: receiver.divergentIncarnation}
-	if len(terms) > 0 {
+	if summary.Membership = n.membership.getValue(); len(terms) > 0 {
 		summary.LatestTerm = terms[len(terms)-1]
 	}
 	encoded, _ := json.Marshal(summary) // The type always encodes.
@@ -72,8 +73,13 @@ func (n *node) sendCommitSummary(peerID uint64) {
 }
 
 func (n *node) handleCommitSummary(incarnation uint64, message *raftpb.Message) {
-	if sender := n.peersByID[message.GetFrom()]; json.Unmarshal(message.GetContext(), &sender.received) == nil {
-		sender.senderIncarnation = incarnation
+	var summary commitSummary
+	if json.Unmarshal(message.GetContext(), &summary) != nil {
+		return
+	}
+	if n.adoptMembership(summary.Membership); n.getPeerAddress(message.GetFrom()) != "" {
+		sender := n.peersByID[message.GetFrom()]
+		sender.received, sender.senderIncarnation = summary, incarnation
 		n.compareCommits(message.GetFrom())
 	}
 }

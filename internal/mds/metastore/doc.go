@@ -22,12 +22,12 @@
 //   - A new cluster forms only when all three members are empty. With two empty members the cluster
 //     stays down; take a Backup from the third and Restore it.
 //
-// To replace a member, start an empty one with the same ID. If its address differs, restart the
-// other members one at a time with the new Config.Peers.
+// To replace a member, start an empty one with the same ID. Leader.SetMembers changes its address.
 //
 // # Directory
 //
 //	LOCK             held while the store is open
+//	members.json     the Membership, if the operator has changed it
 //	log/segment-N    log frames; the last frame holds the member's state
 //	log/spare-N      obsolete segments, kept for reuse
 //	state-N/         the Pebble database that the last frame names

@@ -68,7 +68,7 @@ func (n *node) isBlocked() bool { return n.waitReason != "" && n.leaderlessTicks
 func (n *node) findBlockedCandidate() uint64 {
 	isBlocked, bestID, bestLast := n.isBlocked(), n.config.MemberID, n.lastID
 	for id, other := range n.peersByID {
-		if other.outbox == nil || !n.canCommunicate(other) {
+		if other.outbox == nil || !n.canCommunicate(other) || n.config.isSoleVoter() {
 			continue
 		}
 		isBlocked = isBlocked || other.report.IsBlocked
@@ -79,5 +79,5 @@ func (n *node) findBlockedCandidate() uint64 {
 	if !isBlocked {
 		return 0
 	}
-	return bestID
+	return cmp.Or(n.membership.getValue().SoleVoterID, bestID)
 }

@@ -28,7 +28,7 @@ func (s *Store) OfferLeadership(offer HandoverOffer) {
 	n := s.node
 	encoded, _ := json.Marshal(offer) // The type always encodes.
 	n.postEvent(func() {
-		if peerIDs := n.admission.peerIDs; n.leadership != nil && len(peerIDs) > 0 {
+		if peerIDs := n.admission.peerIDs; n.leadership != nil && !n.config.isSoleVoter() {
 			n.sendMessage(&raftpb.Message{
 				Type: raftpb.MsgTimeoutNow.Enum(), From: new(n.config.MemberID), To: new(peerIDs[offer.Round%uint64(len(peerIDs))]),
 				Term: new(n.leadership.term), Context: encoded,

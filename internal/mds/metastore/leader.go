@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,8 @@ type Leader struct {
 	queue      *commitQueue
 	idCounter  atomic.Uint64
 	witnesses  *witnessWriter
+	// membershipMutex is held from the proposal of a Membership until its adoption.
+	membershipMutex sync.Mutex
 }
 
 // Term returns the leadership term, which is higher than that of every earlier Leader.

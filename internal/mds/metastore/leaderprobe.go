@@ -43,7 +43,7 @@ func (n *node) tickLeaderProbe() {
 		return
 	}
 	n.supervisor.startTask(func(ctx context.Context) error {
-		err := n.probeHost(ctx, n.config.Peers[leaderID])
+		err := n.probeHost(ctx, n.getPeerAddress(leaderID))
 		n.postEvent(func() {
 			if err != nil && n.leaderProbe.silentTicks >= leaderProbeTicks {
 				n.logger.Info("the leader's host does not answer", "leader", leaderID, "error", err)

@@ -26,7 +26,9 @@ const (
 type leadership struct {
 	term, firstIndex uint64
 	gate             quorum.CommitGate
-	witnesses        *witnessWriter
+	// learners has the members without a vote.
+	learners  quorum.CommitGate
+	witnesses *witnessWriter
 	// limitIndex is the highest index whose commit the gate has permitted.
 	limitIndex uint64
 	// heldTicks is the time for which an outage of the witnesses has kept it below the index of a majority.
@@ -44,6 +46,14 @@ type leadership struct {
 	confirmation *completion
 	// confirmationCount numbers those requests.
 	confirmationCount uint64
+}
+
+// getProgress returns that of a voter or a learner.
+func (l *leadership) getProgress(id uint64) (_ *quorum.MemberProgress, isVoter bool) {
+	if len(l.learners) > 0 && id != l.gate[0].ID {
+		return l.learners.GetMember(id), false
+	}
+	return l.gate.GetMember(id), true
 }
 
 // getConfirmationContext identifies the latest ReadIndex request.
@@ -86,7 +96,11 @@ func (n *node) beginLeadership() {
 	firstIndex := n.lastID.Index
 	current := &leadership{term: n.state.Term, firstIndex: firstIndex, proposedIndex: firstIndex, finishedIndex: firstIndex, limitIndex: n.state.Commit}
 	for _, id := range n.config.getMemberIDs() {
-		current.gate = append(current.gate, quorum.MemberProgress{ID: id})
+		if id == n.config.MemberID || !n.config.isSoleVoter() {
+			current.gate = append(current.gate, quorum.MemberProgress{ID: id})
+		} else {
+			current.learners = append(current.learners, quorum.MemberProgress{ID: id})
+		}
 	}
 	baseTerm, termErr := n.index.Term(n.state.Commit)
 	uncommitted, err := n.index.readEntries(n.state.Commit+1, firstIndex, math.MaxUint64)
@@ -130,6 +144,9 @@ func (n *node) advanceLeadership() {
 		n.publishLeader()
 		return
 	}
+	if n.promoteLearners(); n.supervisor.ctx.Err() != nil {
+		return
+	}
 	queue := current.leader.queue
 	if queue.confirmations != nil && current.confirmation == nil {
 		if current.confirmation = queue.confirmations.startRound(); current.confirmation != nil {
@@ -141,7 +158,7 @@ func (n *node) advanceLeadership() {
 	if current.proposedIndex > n.state.Commit && (n.pendingRequestCount > 0 || time.Now().Before(current.nextProposalTime)) {
 		return
 	}
-	if current.proposedIndex < n.state.Commit+maxUncommittedCount {
+	if current.proposedIndex < n.state.Commit+maxUncommittedCount && n.raft.BasicStatus().LeadTransferee == raft.None {
 		n.proposeOpenGroup()
 	}
 }
@@ -184,7 +201,10 @@ func (n *node) publishLeader() {
 		n.supervisor.stop(fmt.Errorf("term %d exceeds the limit of %d", current.term, MaxTerm))
 		return
 	}
-	queue := newCommitQueue(n.config.isReplicated(), n.wakeup, n.applier.latencies)
+	if n.adoptCommittedMembership(applied.database); n.supervisor.ctx.Err() != nil || n.leadership != current {
+		return
+	}
+	queue := newCommitQueue(!n.config.isSoleVoter(), n.wakeup, n.applier.latencies)
 	current.leader = &Leader{term: current.term, joinIndex: n.joinIndex, firstIndex: current.firstIndex, database: applied.database, queue: queue}
 	current.leader.witnesses = current.witnesses
 	current.witnesses.committedIndex.Store(n.state.Commit)

@@ -54,6 +54,7 @@ type node struct {
 	leader         observable[*Leader]
 	report         observable[memberReport]
 	status         observable[Status]
+	membership     observable[Membership]
 	committedIndex atomic.Uint64
 	// leaderID repeats status.LeaderID, but is set only when it changes.
 	leaderID observable[uint64]
@@ -88,6 +89,7 @@ type node struct {
 	leadership  *leadership
 	election    earlyElection
 	leaderProbe leaderProbe
+	slowLeader  slowLeaderDetector
 	// campaign is nil unless raft is in the candidate state. wonConfig is that of the latest successful one.
 	campaign  *campaign
 	wonConfig quorum.Config
@@ -117,6 +119,9 @@ func newNode(config *Config, supervisor *supervisor, writer *logWriter, state me
 			n.peersByID[id] = &peer{}
 		}
 	}
+	n.membership.setValue(config.membership)
+	n.admission.isSoleVoter = config.isSoleVoter()
+	n.slowLeader.roundTripsByPeer = map[uint64]roundTrips{}
 	n.blockWarningLimit.Interval = warningInterval
 	n.transport = newTransport(config, n)
 	n.tryJoin()
@@ -219,6 +224,7 @@ func (n *node) handleTick() {
 	}
 	n.tickEarlyElection()
 	n.tickLeaderProbe()
+	n.tickSlowLeaderDetector()
 	n.pinLog()
 	n.logAgeTicks++
 	if n.leaderlessTicks++; n.leaderID.getValue() != raft.None {
@@ -351,6 +357,12 @@ func (n *node) stepMessage(message *raftpb.Message) {
 		n.handleHeartbeatResponse(message)
 	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject():
 		n.holdVote(message)
+	case message.GetType() == pingMessageType:
+		n.handlePing(message)
+	case message.GetType() == raftpb.MsgTransferLeader:
+		n.handleTransferRequest(message)
+	case message.GetType() == raftpb.MsgTimeoutNow && len(message.Context) == 0:
+		n.acceptTransfer(message)
 	case message.GetType() == raftpb.MsgTimeoutNow:
 		n.handleHandoverOffer(message)
 	default:

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 )
 
 // peer is the node's view of another member.
@@ -31,8 +33,12 @@ type peer struct {
 
 func (n *node) getReport() memberReport { return n.report.getValue() }
 
-func (n *node) onReport(peerID uint64, report memberReport, outbox chan<- *raftpb.Message) {
+func (n *node) onReport(peerID uint64, address string, report memberReport, outbox chan<- *raftpb.Message) {
 	n.postEvent(func() {
+		if address != n.getPeerAddress(peerID) {
+			n.transport.closeLink(peerID)
+			return
+		}
 		sender := n.peersByID[peerID]
 		if sender.report.Incarnation != report.Incarnation {
 			// Messages that are based on the old progress must not reach the new incarnation.
@@ -110,11 +116,17 @@ func (n *node) onMessage(incarnation uint64, message *raftpb.Message) {
 // lacks. Removing and adding the voter locally is the only interface for this. It is safe because
 // the intermediate quorum, both other members, is also a quorum of all three.
 func (n *node) resetProgress(peerID uint64) {
-	if n.leadership != nil && !n.leadership.gate.RecordRestart(peerID, n.config.MemberID, n.leadership.limitIndex) {
+	switch {
+	case n.leadership == nil:
+	case n.config.isSoleVoter():
+		*n.leadership.learners.GetMember(peerID) = quorum.MemberProgress{ID: peerID}
+		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(peerID)})
+		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(peerID)})
+	case !n.leadership.gate.RecordRestart(peerID, n.config.MemberID, n.leadership.limitIndex):
 		n.adoptTerm(n.state.Term + 1)
 		n.advanceRaft()
 		n.startEarlyElection()
-	} else if n.leadership != nil {
+	default:
 		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(peerID)})
 		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(peerID)})
 	}
@@ -143,7 +155,8 @@ func (n *node) acceptsMessage(incarnation uint64, message *raftpb.Message) bool 
 		return n.applier.queuedBytes.Load() < maxQueuedBytes
 	case raftpb.MsgSnap:
 		return n.receivedSnapshot != nil
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow,
+		raftpb.MsgTransferLeader, pingMessageType:
 		return true
 	default:
 		return false
@@ -159,7 +172,7 @@ func (n *node) sendMessage(message *raftpb.Message) {
 		n.startSnapshotTransfer(receiver, message)
 	case messageType == raftpb.MsgSnap:
 		n.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
-	case (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote) && !n.admission.isCaughtUp:
+	case (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote) && (!n.admission.isCaughtUp || !n.mayCampaign()):
 	case isReachable && len(receiver.outbox) < cap(receiver.outbox):
 		n.markTrust(message)
 		receiver.outbox <- message

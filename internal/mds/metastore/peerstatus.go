@@ -33,11 +33,12 @@ func (n *node) getPeerStatuses() map[uint64]PeerStatus {
 	}
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if other := n.peersByID[id]; other != nil {
+			member, isVoter := n.leadership.getProgress(id)
 			statuses[id] = PeerStatus{
 				Version:         other.report.Version.String(),
 				IsReachable:     other.outbox != nil && slices.Contains(other.report.ConnectedPeerIDs[:], n.config.MemberID),
 				ReachesAllPeers: !slices.Contains(other.report.ConnectedPeerIDs[:], 0),
-				IsCaughtUp:      progress.State == tracker.StateReplicate && progress.Match >= n.state.Commit && n.leadership.gate.GetMember(id).IsTrusted,
+				IsCaughtUp:      progress.State == tracker.StateReplicate && progress.Match >= n.state.Commit && member.IsTrusted && isVoter,
 			}
 		}
 	})
@@ -66,7 +67,7 @@ func (n *node) isReachable(id uint64) bool {
 // Without a link to either, it cannot know which will return, so it keeps the stored ID.
 func (l *Leader) GetAbsentMemberID() uint64 {
 	n := l.witnesses.node
-	switch ids := slices.DeleteFunc(n.config.getMemberIDs(), n.isReachable); len(ids) {
+	switch ids := slices.DeleteFunc(n.config.listVoterIDs(), n.isReachable); len(ids) {
 	case 0:
 		return 0
 	case 1:

@@ -18,7 +18,11 @@ var _ raft.Storage = raftStorage{}
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := s.node.state
 	hardState := &raftpb.HardState{Term: new(state.Term), Vote: new(state.Vote), Commit: new(state.Commit)}
-	return hardState, &raftpb.ConfState{Voters: s.node.config.getMemberIDs(), AutoLeave: new(false)}, nil
+	members := &raftpb.ConfState{Voters: s.node.config.listVoterIDs(), AutoLeave: new(false)}
+	if s.node.config.isSoleVoter() {
+		members.Learners = s.node.admission.peerIDs
+	}
+	return hardState, members, nil
 }
 
 // Entries stops the store on a read error. Raft panics on any error but ErrCompacted, which it

@@ -63,11 +63,11 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open metadata store %s: %w", config.Directory, err), s.Close())
 	}
 	writer := &logWriter{log: s.log, applier: s.applier, requests: newMailbox[logRequest](), retainedCount: 1, latencies: &s.latencies}
-	if config.isReplicated() {
+	if s.config.isReplicated() {
 		writer.retainedCount = config.tuning.retainedSegmentCount
 	}
 	s.node = newNode(&s.config, s.supervisor, writer, state)
-	if config.isReplicated() {
+	if s.config.isReplicated() {
 		s.supervisor.startTask(func(ctx context.Context) error { return writer.run(ctx, s.node.onLogDurable) })
 	}
 	s.supervisor.startTask(func(ctx context.Context) error { return s.applier.run(ctx, s.node.onApplied) })
@@ -78,6 +78,9 @@ func Open(config Config) (*Store, error) {
 
 // recoverState opens the log and the database and applies the entries known to be committed.
 func (s *Store) recoverState() (state memberState, err error) {
+	if err := s.config.loadMembership(); err != nil {
+		return state, err
+	}
 	if err := s.config.validate(); err != nil {
 		return state, err
 	}
@@ -105,7 +108,7 @@ func (s *Store) recoverState() (state memberState, err error) {
 	if state.Commit = max(state.Commit, position.TargetIndex); state.Commit > lastIndex {
 		return state, fmt.Errorf("%w: committed index %d is beyond the last log index %d", ErrCorrupt, state.Commit, lastIndex)
 	}
-	if !s.config.isReplicated() {
+	if s.config.isSoleVoter() {
 		state.Commit = lastIndex
 	}
 	s.applier = &applier{
@@ -133,14 +136,15 @@ func (s *Store) bindIdentity(root directory) error {
 		}
 	}
 	state, configured := s.log.state, s.config.getIdentity()
-	switch state.Identity {
-	case configured:
+	hasGrown := s.config.membership.Version != 0 && state.Identity.MemberID == configured.MemberID
+	switch {
+	case state.Identity == configured:
 		return nil
-	case identity{}:
+	case state.Identity == identity{}, hasGrown:
 		state.Identity = configured
 		return s.log.appendFrame(s.supervisor.ctx, state, entryID{}, nil)
 	default:
-		return fmt.Errorf("directory belongs to %v, but the configuration is %v; changing the members requires a backup and restore", state.Identity, configured)
+		return fmt.Errorf("directory belongs to %v, but the configuration is %v; add members with mirrorfs member add; any other change requires a backup and restore", state.Identity, configured)
 	}
 }
 

@@ -22,7 +22,9 @@ import (
 // cutPower stops store and returns its disk with a random part of the unsynced writes.
 func cutPower(t *testing.T, store *Store, disk *vfs.MemFS, random *rand.Rand) *vfs.MemFS {
 	t.Helper()
-	require.NoError(t, store.Err())
+	if !errors.Is(store.Err(), ErrMembersChanged) {
+		require.NoError(t, store.Err())
+	}
 	store.supervisor.stop(ErrClosed)
 	remains := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
 	require.NoError(t, store.Close())

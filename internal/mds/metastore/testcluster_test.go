@@ -33,6 +33,8 @@ type testCluster struct {
 	logger               *slog.Logger
 	load                 workload
 	witnesses            testWitnesses
+	// singleMemberID, unless it is 0, is configured without peers.
+	singleMemberID uint64
 	// dialDelay is a time.Duration that stands for a process that is short of CPU.
 	dialDelay atomic.Int64
 	// members is indexed by member ID.
@@ -77,6 +79,9 @@ func (c *testCluster) startMembers(ids ...uint64) {
 		require.NoError(c.t, err)
 		config := buildTestConfig(interceptLog(member.disk, errorfs.OpFileSyncData, member.syncGate.waitUntilOpen))
 		config.MemberID, config.Peers = id, map[uint64]string{1: "1", 2: "2", 3: "3"}
+		if id == c.singleMemberID {
+			config.Peers = nil
+		}
 		config.Listener, config.ServerTLS, config.ClientTLS = listener, c.serverTLS, c.clientTLS
 		config.Logger = c.logger
 		config.CallWitness, config.LoadTerms = c.witnesses.mergeRecord, loadTestTerms
@@ -85,6 +90,7 @@ func (c *testCluster) startMembers(ids ...uint64) {
 			return int(member.reachableCount.Load())
 		}
 		config.tuning.stallTimeout = c.stallTimeout
+		config.tuning.readCPUTime = func() time.Duration { return 0 } // All members share this process.
 		config.tuning.dial = func(ctx context.Context, dialer *net.Dialer, name string) (net.Conn, error) {
 			time.Sleep(time.Duration(c.dialDelay.Load()))
 			return c.dialMember(ctx, dialer, member, name)

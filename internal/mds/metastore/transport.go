@@ -28,8 +28,9 @@ const (
 // called in the order of its connections.
 type transportHandler interface {
 	getReport() memberReport
-	// onReport also passes the queue of the connection on which report arrived.
-	onReport(peerID uint64, report memberReport, outbox chan<- *raftpb.Message)
+	getPeerAddress(peerID uint64) string
+	// onReport also passes the address and the queue of the connection on which report arrived.
+	onReport(peerID uint64, address string, report memberReport, outbox chan<- *raftpb.Message)
 	onDisconnect(peerID uint64)
 	onVersionMismatch(peerID uint64, err error)
 	onMessage(incarnation uint64, message *raftpb.Message)
@@ -79,21 +80,26 @@ func (t *transport) run(ctx context.Context) error {
 func (t *transport) maintainLink(ctx context.Context, peerID uint64) {
 	var lastWarning time.Time
 	for ctx.Err() == nil {
-		err := t.runLink(ctx, peerID)
+		address := t.handler.getPeerAddress(peerID)
+		if address == "" {
+			waitForDuration(ctx, redialInterval)
+			continue
+		}
+		err := t.runLink(ctx, peerID, address)
 		t.handler.onDisconnect(peerID)
 		if ctx.Err() == nil && time.Since(lastWarning) > warningInterval {
 			lastWarning = time.Now()
-			t.config.Logger.Warn("metadata member is unreachable", "peer", peerID, "address", t.config.Peers[peerID], "error", err)
+			t.config.Logger.Warn("metadata member is unreachable", "peer", peerID, "address", address, "error", err)
 		}
 		waitForDuration(ctx, redialInterval)
 	}
 }
 
-func (t *transport) runLink(ctx context.Context, peerID uint64) error {
+func (t *transport) runLink(ctx context.Context, peerID uint64, address string) error {
 	ctx, disconnect := context.WithCancel(ctx)
 	defer disconnect()
 	tasks, ctx := errgroup.WithContext(ctx)
-	connection, err := t.dialPeer(ctx, peerID, false)
+	connection, err := t.dialPeer(ctx, peerID, address, false)
 	if err != nil {
 		return err
 	}
@@ -105,7 +111,7 @@ func (t *transport) runLink(ctx context.Context, peerID uint64) error {
 				return err
 			}
 			t.linksByID[peerID].setValue(link{report.Incarnation, disconnect})
-			t.handler.onReport(peerID, report, outbox)
+			t.handler.onReport(peerID, address, report, outbox)
 		}
 	})
 	tasks.Go(func() error { return sendMessages(ctx, connection, outbox) })
@@ -138,10 +144,10 @@ func sendMessages(ctx context.Context, connection *wireConnection, outbox <-chan
 }
 
 // dialPeer returns a connection that is closed when ctx ends.
-func (t *transport) dialPeer(ctx context.Context, peerID uint64, isSnapshot bool) (*wireConnection, error) {
+func (t *transport) dialPeer(ctx context.Context, peerID uint64, address string, isSnapshot bool) (*wireConnection, error) {
 	setupCtx, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
-	raw, err := t.config.tuning.dial(setupCtx, new(net.Dialer), t.config.Peers[peerID])
+	raw, err := t.config.tuning.dial(setupCtx, new(net.Dialer), address)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +165,7 @@ func (t *transport) dialPeer(ctx context.Context, peerID uint64, isSnapshot bool
 func (t *transport) sendSnapshot(ctx context.Context, message *raftpb.Message, writeBody func(io.Writer) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	connection, err := t.dialPeer(ctx, message.GetTo(), true)
+	connection, err := t.dialPeer(ctx, message.GetTo(), t.handler.getPeerAddress(message.GetTo()), true)
 	if err != nil {
 		return err
 	}

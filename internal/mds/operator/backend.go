@@ -33,23 +33,22 @@ type Backend struct {
 	MemberID         uint64
 	NFSAddress       string
 	CheckMirrorCount func(uint32) error
-	// Members lists every member; its states are not set.
-	Members      []admin.Member
-	Store        *metastore.Store
-	GetLatencies func() map[string]latency.Snapshot
-	Leader       *metastore.Leader
-	Registry     *serverregistry.Registry
-	Sessions     *session.Manager
-	Namespace    *namespace.Namespace
-	Files        *filestate.Table
-	Repairs      *repair.Scheduler
-	Layouts      *layout.Manager
-	Usage        *accounting.Sampler
-	Exports      *exporttable.Table
-	Key          clusterkey.Key
-	Opens        *openstate.Table
-	Trash        *trash.Collector
-	Snapshots    *snapshot.Manager
+	Members          MemberChanges
+	Store            *metastore.Store
+	GetLatencies     func() map[string]latency.Snapshot
+	Leader           *metastore.Leader
+	Registry         *serverregistry.Registry
+	Sessions         *session.Manager
+	Namespace        *namespace.Namespace
+	Files            *filestate.Table
+	Repairs          *repair.Scheduler
+	Layouts          *layout.Manager
+	Usage            *accounting.Sampler
+	Exports          *exporttable.Table
+	Key              clusterkey.Key
+	Opens            *openstate.Table
+	Trash            *trash.Collector
+	Snapshots        *snapshot.Manager
 	// EncodeHistory is nil if this member records no history.
 	EncodeHistory func() (json.RawMessage, error)
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.

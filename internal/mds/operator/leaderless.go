@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
@@ -15,8 +15,8 @@ import (
 
 // LeaderlessBackend implements admin.LeaderlessBackend.
 type LeaderlessBackend struct {
-	Members []admin.Member
-	Servers *serverregistry.Leaderless
+	GetMembership func() metastore.Membership
+	Servers       *serverregistry.Leaderless
 }
 
 // GetWaitReason implements admin.LeaderlessBackend.
@@ -45,11 +45,11 @@ func (b LeaderlessBackend) SetServerState(ctx context.Context, serverName string
 func (b LeaderlessBackend) GetStatus(ctx context.Context) (admin.Status, error) {
 	store := b.Servers.Store
 	views, err := b.Servers.ProbeServers(ctx)
-	status := admin.Status{Term: store.GetStatus().Term, IsUnconfirmed: true, WaitReason: b.GetWaitReason(), Members: slices.Clone(b.Members)}
+	status := admin.Status{Term: store.GetStatus().Term, IsUnconfirmed: true, WaitReason: b.GetWaitReason(), Members: DescribeMembers(b.GetMembership().Members)}
 	// Nobody has counted the files, so no count may suggest that they are safe.
 	status.Repair = admin.RepairProgress{IsLowerBound: true, AtRiskFileCount: 1, OfflineMirrorFileCount: 1}
 	for index, member := range status.Members {
-		if status.Members[index].State = admin.MemberUnreachable; store.IsReachable(member.ID) {
+		if status.Members[index].State = cmp.Or(member.State, admin.MemberUnreachable); store.IsReachable(member.ID) {
 			status.Members[index].State = admin.MemberWaiting
 		}
 	}

@@ -131,11 +131,12 @@ func (b *Backend) listMembers(ctx context.Context) ([]admin.Member, error) {
 		areAllCurrent = areAllCurrent && peer.IsReachable && peer.IsCaughtUp
 		areAllConnected = areAllConnected && peer.ReachesAllPeers
 	}
-	members := slices.Clone(b.Members)
+	members := DescribeMembers(b.Members.GetMembership().Members)
 	for index := range members {
 		member := &members[index]
 		member.Version = peers[member.ID].Version
 		switch peer := peers[member.ID]; {
+		case member.State == admin.MemberVacant:
 		case member.ID == b.MemberID:
 			member.State = admin.MemberLeader
 			member.Version = release.GetVersion()

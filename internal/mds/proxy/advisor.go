@@ -35,6 +35,8 @@ type AdvisorConfig struct {
 	ClusterID uint64
 	// LeaderAddress is the NFS address of this member.
 	LeaderAddress string
+	// ListMembers returns route.Advice.Members. It may be nil.
+	ListMembers func() []string
 	// CountClients includes those that have yet to reconnect, so that a failover does not change the advice.
 	CountClients func() int
 	// ListDataServers returns the NFS addresses of the usable data servers, in the same order in every term.
@@ -78,6 +80,9 @@ func (a *Advisor) NewProgram(host netip.Addr) rpc.Program {
 
 func (a *Advisor) getAdvice(now time.Time, host netip.Addr, query route.Query) *route.Advice {
 	advice := &route.Advice{Identity: fmt.Sprintf("%016x/%s", a.config.ClusterID, host)}
+	if a.config.ListMembers != nil {
+		advice.Members = a.config.ListMembers()
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if query.IsActive && !a.activeQueries.AllowN(now, 1) {

@@ -29,10 +29,11 @@ type Interceptor struct {
 // NewInterceptor returns an Interceptor that works until ctx ends.
 func NewInterceptor(ctx context.Context, config Config) *Interceptor {
 	forwarder := NewForwarder(config, ServerProtocol)
+	addresses, _ := config.AdminAddresses.WatchAddresses()
 	return &Interceptor{
 		forwarder:       forwarder,
 		startFollowing:  sync.OnceFunc(func() { go forwarder.FollowMembers(ctx) }),
-		areMembersLocal: !slices.ContainsFunc(config.AdminAddresses, mayBeRemote),
+		areMembersLocal: !slices.ContainsFunc(addresses, mayBeRemote),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/addresslist"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
 )
@@ -38,7 +39,7 @@ func makeCallPrefix(program uint32) []byte {
 
 // newRemoteInterceptor returns an Interceptor that fails the test instead of dialing its member on another host.
 func newRemoteInterceptor(t *testing.T) *Interceptor {
-	interceptor := NewInterceptor(t.Context(), Config{AdminAddresses: []string{"192.0.2.1:7401"}, Logger: slog.New(slog.DiscardHandler)})
+	interceptor := NewInterceptor(t.Context(), Config{AdminAddresses: addresslist.New([]string{"192.0.2.1:7401"}), Logger: slog.New(slog.DiscardHandler)})
 	interceptor.startFollowing = func() { t.Fatal("the connection is being forwarded") }
 	return interceptor
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/addresslist"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
 
@@ -15,7 +16,7 @@ import (
 type Config struct {
 	Key clusterkey.Key
 	// AdminAddresses has the operator address of each member.
-	AdminAddresses []string
+	AdminAddresses *addresslist.List
 	Logger         *slog.Logger
 }
 
@@ -33,11 +34,17 @@ func NewForwarder(config Config, protocol string) *Forwarder {
 
 // FollowMembers receives the announcements of leaders until ctx ends.
 func (f *Forwarder) FollowMembers(ctx context.Context) {
-	var tasks sync.WaitGroup
-	for _, address := range f.config.AdminAddresses {
-		tasks.Go(func() { f.tracker.followMember(ctx, f.config.Key, address) })
+	for ctx.Err() == nil {
+		addresses, changed := f.config.AdminAddresses.WatchAddresses()
+		listCtx, cancel := WithLeader(ctx, changed)
+		var tasks sync.WaitGroup
+		for _, address := range addresses {
+			tasks.Go(func() { f.tracker.followMember(listCtx, f.config, address) })
+		}
+		<-listCtx.Done()
+		cancel()
+		tasks.Wait()
 	}
-	tasks.Wait()
 }
 
 // ProbeTerm returns the term of the leader, or 0 if none answers.

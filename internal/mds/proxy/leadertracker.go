@@ -18,7 +18,7 @@ import (
 
 // AnnouncementProtocol is the ALPN name with which a Forwarder learns the leader. Any
 // member forwards the connection to the leader, which sends one Announcement as JSON
-// and closes the connection when its term ends. A follower closes it when the leader
+// and closes the connection when its term ends or the members change. A follower closes it when the leader
 // changes, so a Forwarder learns of a failover without a timeout of its own.
 const AnnouncementProtocol = "mirrorfs-leader/1"
 
@@ -32,6 +32,9 @@ type Announcement struct {
 	Term uint64 `json:"term"`
 	// AdminAddress is empty if there is only one member, which may not know its public address.
 	AdminAddress string `json:"admin_address"`
+	// MemberAddresses has the operator addresses of the members, once the operator has changed them. MemberVersion orders those changes.
+	MemberAddresses []string `json:"member_addresses,omitempty"`
+	MemberVersion   uint64   `json:"member_version,omitempty"`
 }
 
 // AnnounceLeader serves a connection that has negotiated AnnouncementProtocol. ctx must end with the term.
@@ -55,8 +58,9 @@ type leaderTracker struct {
 
 	mutex sync.Mutex
 	// termByMember has the announced term of each open connection, by the address that was dialed.
-	termByMember map[string]uint64
-	address      string
+	termByMember  map[string]uint64
+	address       string
+	memberVersion uint64
 	// changed is closed and replaced when address changes.
 	changed chan struct{}
 }
@@ -103,12 +107,21 @@ func (t *leaderTracker) recordAnnouncement(memberAddress string, received Announ
 	}
 }
 
+func (t *leaderTracker) raiseMemberVersion(version uint64) (isLater bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isLater, t.memberVersion = version > t.memberVersion, max(version, t.memberVersion)
+	return isLater
+}
+
 // followMember keeps one announcement connection through a member until ctx ends.
-func (t *leaderTracker) followMember(ctx context.Context, key clusterkey.Key, memberAddress string) {
+func (t *leaderTracker) followMember(ctx context.Context, config Config, memberAddress string) {
 	warnings := rate.Sometimes{Interval: 30 * time.Second}
 	for ctx.Err() == nil {
-		err := receiveAnnouncement(ctx, key, memberAddress, func(received Announcement, connection net.Conn) {
-			t.recordAnnouncement(memberAddress, received)
+		err := receiveAnnouncement(ctx, config.Key, memberAddress, func(received Announcement, connection net.Conn) {
+			if t.recordAnnouncement(memberAddress, received); t.raiseMemberVersion(received.MemberVersion) {
+				config.AdminAddresses.SetLearned(received.MemberAddresses)
+			}
 			defer t.recordAnnouncement(memberAddress, Announcement{})
 			awaitClose(connection)
 		})

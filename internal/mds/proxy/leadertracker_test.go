@@ -14,14 +14,14 @@ func TestTrackerFollowsTheHighestOpenTerm(t *testing.T) {
 		received        Announcement
 		expectedAddress string
 	}{
-		{"b", Announcement{4, "a"}, "a"},
-		{"a", Announcement{4, "a"}, "a"},
+		{"b", Announcement{Term: 4, AdminAddress: "a"}, "a"},
+		{"a", Announcement{Term: 4, AdminAddress: "a"}, "a"},
 		{"b", Announcement{}, "a"},
-		{"b", Announcement{5, "c"}, "c"},
-		{"a", Announcement{4, "a"}, "c"}, // A deposed leader.
+		{"b", Announcement{Term: 5, AdminAddress: "c"}, "c"},
+		{"a", Announcement{Term: 4, AdminAddress: "a"}, "c"}, // A deposed leader.
 		{"b", Announcement{}, "c"},
 		{"a", Announcement{}, "c"},
-		{"b", Announcement{1, ""}, "b"}, // A single member with other metadata.
+		{"b", Announcement{Term: 1, AdminAddress: ""}, "b"}, // A single member with other metadata.
 	} {
 		previousAddress, changed := tracker.watchAddress()
 		tracker.recordAnnouncement(step.member, step.received)

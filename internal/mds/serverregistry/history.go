@@ -118,10 +118,14 @@ func (h *history) checkPosition(ctx context.Context, identity control.Identity) 
 }
 
 func (r *Registry) makeProbe(header control.Header) control.ProbeRequest {
-	return control.ProbeRequest{
+	probe := control.ProbeRequest{
 		Header: header, History: r.history.getPosition(),
 		TombstoneWatermark: r.tombstoneWatermark.Load(), Watermark: r.readWatermark.Load(),
 	}
+	if r.config.ListMemberAddresses != nil {
+		probe.MemberAddresses = r.config.ListMemberAddresses()
+	}
+	return probe
 }
 
 // reportPositions sends each new log position to one data server, in rotation, until one

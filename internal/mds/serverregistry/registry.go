@@ -41,6 +41,8 @@ type Config struct {
 	TLS    *tls.Config
 	// DeadTimeout is how long a server is down before its files are re-mirrored.
 	DeadTimeout time.Duration
+	// ListMemberAddresses returns control.ProbeRequest.MemberAddresses. It may be nil.
+	ListMemberAddresses func() []string
 	// InitialWatermark expires the earlier read handles from the start of the term.
 	InitialWatermark object.Epoch
 	// Fail stops the metadata server when a data server proves that its metadata is outdated.

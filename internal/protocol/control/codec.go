@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -102,6 +103,7 @@ func (v *ProbeRequest) CodeXDR(c *xdr.Codec) {
 	v.codePreviousFields(c)
 	if c.HasMoreFields() {
 		xdr.Uint64(c, &v.TombstoneWatermark)
+		route.CodeMemberAddresses(c, &v.MemberAddresses)
 	} else {
 		v.TombstoneWatermark = v.Watermark
 	}

@@ -76,6 +76,8 @@ type ProbeRequest struct {
 	// TombstoneWatermark also expires older handles of absent objects, so that the DS may drop tombstones
 	// below it. It is at most Watermark, which the previous release uses for both purposes.
 	TombstoneWatermark object.Epoch
+	// MemberAddresses has the operator addresses of the members, once the operator has changed them.
+	MemberAddresses []string
 }
 
 // ProbeReply is the health of a DS. Counters start at zero in each run.

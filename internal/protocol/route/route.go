@@ -56,6 +56,8 @@ type Advice struct {
 	Leader string
 	// Forwarders has NFS addresses of data servers.
 	Forwarders []string
+	// Members has the NFS addresses of the members, once the operator has changed them.
+	Members []string
 }
 
 // CodeXDR implements xdr.Value.
@@ -63,6 +65,15 @@ func (a *Advice) CodeXDR(c *xdr.Codec) {
 	codeText(c, &a.Identity)
 	codeText(c, &a.Leader)
 	xdr.SliceFunc(c, &a.Forwarders, MaxForwarderCount, codeText)
+	if c.HasMoreFields() {
+		CodeMemberAddresses(c, &a.Members)
+	}
+}
+
+// CodeMemberAddresses codes one address of each metadata member.
+func CodeMemberAddresses(c *xdr.Codec, addresses *[]string) {
+	const maxMemberCount = 3
+	xdr.SliceFunc(c, addresses, maxMemberCount, codeText)
 }
 
 func codeText(c *xdr.Codec, text *string) { xdr.String(c, text, maxTextLength) }
