@@ -210,12 +210,17 @@ func (d *Driver) waitUntilReady(ctx context.Context) error {
 func (d *Driver) waitForStatus(ctx context.Context, check func(admin.Status) error) error {
 	ctx, cancel := context.WithTimeout(ctx, d.Timeout)
 	defer cancel()
-	_, err := d.Cluster.Admin().WaitForStatus(ctx, check)
+	_, err := d.Cluster.Admin().WaitForDiagnosticStatus(ctx, check)
 	return err
 }
 
 func (d *Driver) waitForLeader(ctx context.Context) error {
-	return d.waitForStatus(ctx, func(admin.Status) error { return nil })
+	return d.waitForStatus(ctx, func(status admin.Status) error {
+		if status.LeaderID == 0 {
+			return errors.New(status.WaitReason)
+		}
+		return nil
+	})
 }
 
 func (d *Driver) waitUntilOnline(ctx context.Context) error {
