@@ -377,6 +377,7 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 ## Names, attributes and permissions
 
 - [POSIX ACLs](posix-acls.md)
+- [Host certificates and TLS](host-certificates.md)
 - [Export rules: storage, live changes and subtrees](export-rules.md)
 - [Caller flags: hidden groups and access times](caller-flags.md)
 - [Namespace layout and locking](namespace.md)

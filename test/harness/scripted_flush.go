@@ -35,10 +35,15 @@ func (f *ScriptedFile) OvertakeLayoutReturn() (recordReply func(), err error) {
 	return func() { f.layoutStateID = result.StateID }, err
 }
 
-// IsLayoutRecalled sends the LAYOUTGET of a Linux host's OPEN, which does not change an existing layout.
-func (f *ScriptedFile) IsLayoutRecalled() bool {
+// TryGetOpenLayout sends the LAYOUTGET of a Linux host's OPEN, which does not change an existing layout.
+func (f *ScriptedFile) TryGetOpenLayout() error {
 	_, err := f.requestWriteLayout(f.openStateID, nfs4.LengthToEOF)
-	return nfs4.ToStatus(err) == nfs4.ErrRecallConflict
+	return err
+}
+
+// IsLayoutRecalled reports whether TryGetOpenLayout meets a recall.
+func (f *ScriptedFile) IsLayoutRecalled() bool {
+	return nfs4.ToStatus(f.TryGetOpenLayout()) == nfs4.ErrRecallConflict
 }
 
 func (f *ScriptedFile) requestWriteLayout(stateID nfs4.StateID, length uint64) (result nfs4.LayoutGetResult, err error) {

@@ -66,6 +66,7 @@ func TestLinuxHostWithTLSGetsNoLayout(t *testing.T) {
 	require.True(t, c.Config().DeclaresLinuxSync)
 	file := c.NewScriptedLinuxClient("node1").OpenFile("file")
 	require.Len(t, c.GetStatus().RelayedHosts, 1)
+	require.ErrorIs(t, file.TryGetOpenLayout(), nfs4.ErrLayoutUnavailable)
 	_, err := file.TryGetFlushLayout()
 	require.ErrorIs(t, err, nfs4.ErrLayoutUnavailable)
 	require.NoError(t, c.NewScriptedClient("other").OpenFile("file").TryGetLayout(), "nothing else prevents a layout")

@@ -112,3 +112,10 @@ func TestClearTextAfterTheHandshakeEndsTheConnection(t *testing.T) {
 	writeBytes(t, UnwrapTLS(client), frameRecord(encodeEchoCall(1, nil)))
 	require.ErrorContains(t, waitUntilClosed(t, conn), "tls:")
 }
+
+// BenchmarkTLSHandshake gives the CPU time of both ends with -cpu 1.
+func BenchmarkTLSHandshake(b *testing.B) {
+	for b.Loop() {
+		addTLS(newPipePair)(b)
+	}
+}
