@@ -21,6 +21,7 @@ type testCase struct {
 	files []*trackedFile
 	// deletedFiles are in the trash.
 	deletedFiles []*trackedFile
+	snapshots    []*trackedSnapshot
 	// lowSpaceGeneration is that of the Load before their deletion.
 	lowSpaceGeneration uint64
 	// expectedQuotaBytes is the usage of the directory's quota, or 0 if that is unknown.
@@ -128,6 +129,7 @@ func (e *testCase) auditState(ctx context.Context) {
 		})
 		e.runChecks(tracked)
 	}
+	e.auditSnapshots(ctx)
 	if len(e.nameCalls) > 0 {
 		e.auditNames(ctx, a)
 	}

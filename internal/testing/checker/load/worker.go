@@ -45,6 +45,7 @@ var testCaseKinds = []testCaseKind{
 var operatorKinds = []testCaseKind{
 	{"quota", runQuotaTestCase, 12, 6, false},
 	{"trash", runTrashTestCase, 12, 4, false},
+	{"snapshot", runSnapshotTestCase, 4, 4, false},
 }
 
 // faultyKinds cause their own faults. Their actors count neither as clients nor as targets of partitions.
@@ -54,6 +55,7 @@ var faultyKinds = []testCaseKind{
 	{"cutoff_shared", runSharedTestCase, 24, math.MaxInt, true},
 	{"cutoff_append", runAppendTestCase, 24, math.MaxInt, true},
 	{"cutoff_log", runLogTestCase, 24, math.MaxInt, true},
+	{"cutoff_snapshot", runSnapshotTestCase, 4, 2, true},
 }
 
 // worker runs test cases of one kind, one at a time, with its own actors. It keeps
@@ -128,6 +130,7 @@ func (w *worker) retireTestCase(ctx context.Context, e *testCase) {
 	delete(w.pathsByDirectory, e.directory)
 	// After a violation the files stay, for diagnosis.
 	if a := w.actors[0]; len(w.load.config.Recorder.GetTotals().Violations) == 0 {
+		e.retireSnapshots(ctx)
 		a.runStep(ctx, e.path, func(ctx context.Context) error { return a.client.RemoveAll(ctx, e.path) })
 	}
 }

@@ -42,6 +42,7 @@ const (
 	CheckIdentity     Check = "identity"
 	CheckQuota        Check = "quota"
 	CheckTrash        Check = "trash"
+	CheckSnapshot     Check = "snapshot"
 	CheckMirrors      Check = "mirrors"
 	CheckRepairOrder  Check = "repair_order"
 	CheckCleanFile    Check = "clean_file"
