@@ -1,0 +1,102 @@
+package scenarios
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+func (c *cluster) createSnapshot(name string) admin.Snapshot {
+	c.t.Helper()
+	snapshot, err := admin.CreateSnapshot(c.newContext(), c.Admin(), "/", name)
+	require.NoError(c.t, err)
+	return snapshot
+}
+
+func TestSnapshotOfDifferingMirrorsReadsTheSameFromEach(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	saved, unsaved := generateData(1, 8192), generateData(2, 12288)
+	file := c.NewScriptedNativeClient("writer").CreateFile("file", saved)
+	c.WriteMirrors(file.Mirrors[1:], 4096, unsaved[4096:])
+	c.createSnapshot("first")
+	c.WriteMirrors(file.Mirrors, 0, unsaved)
+
+	const path = "/.snapshot/first/file"
+	content := c.ReadIdenticalMirrors(c.getFileID(path))
+	require.True(t, slices.Equal(content, saved) || slices.Equal(content, slices.Concat(saved[:4096], unsaved[4096:8192])))
+	c.requireReadable(contentByPath{path: content})
+	require.Zero(t, c.GetStatus().CompletedRepairCount)
+}
+
+func TestSnapshotOmitsTheHolesOfAFlushThroughTheMetadataServer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	content := generateData(1, 3*4096)
+	file := c.NewScriptedLinuxClient("host").OpenFile("file")
+	require.NoError(t, file.TryWriteThroughMDS(0, content[:4096]))
+	file.CommitThroughMDS()
+	require.NoError(t, file.TryWriteThroughMDS(8192, content[8192:]))
+	c.createSnapshot("during")
+	require.NoError(t, file.TryWriteThroughMDS(4096, content[4096:8192]))
+	file.CommitThroughMDS()
+	c.createSnapshot("after")
+	c.requireReadable(contentByPath{"/.snapshot/during/file": content[:4096], "/.snapshot/after/file": content})
+}
+
+func TestInterruptedSnapshotCreationLeavesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 5})
+	content := generateData(1, 8192)
+	writer := c.NewScriptedNativeClient("writer")
+	writer.CreateFile("file", content)
+	servers := c.listMirrorServers("/file")
+	c.applyToNodes(c.PauseNode, servers...)
+	creation := admin.SnapshotCreation{Path: []byte("/"), Name: []byte("first"), RequestID: 1}
+	pending, err := c.Admin().StartSnapshot(c.newContext(), creation)
+	require.NoError(t, err)
+	require.Zero(t, pending.ID)
+	c.applyToNodes(c.KillNode, "mds0")
+	c.applyToNodes(c.ResumeNode, servers...)
+	c.startNodes("mds0")
+
+	snapshots, err := c.Admin().ListSnapshots(c.newContext(), admin.SnapshotSelection{})
+	require.NoError(t, err)
+	require.Empty(t, snapshots)
+	// The writer has not reclaimed its file.
+	snapshot := c.createSnapshot("first")
+	c.requireReadable(contentByPath{"/.snapshot/first/file": content})
+	require.NoError(t, c.Admin().DeleteSnapshot(c.newContext(), snapshot.ID))
+	harness.WaitUntil(t, "only the root directory and the file are left", func() bool {
+		status, err := c.client.StatFS(c.newContext())
+		return err == nil && status.TotalFiles-status.FreeFiles == 2
+	})
+}
+
+// The reader's layout names the objects of the live file, and nothing recalls it.
+func TestSnapshotReaderMissesALaterOverwriteOfTheSharedObjects(t *testing.T) {
+	t.Parallel()
+	const offset = 4 * mebibyte
+	c := startCluster(t, clustertest.Options{})
+	content, actual := generateData(1, 2*offset), make([]byte, 4096)
+	c.saveFiles(contentByPath{"/file": content})
+	c.WaitUntilVerified()
+	c.createSnapshot("first")
+	reader, err := c.NewClient(client.Options{}).Open(c.newContext(), "/.snapshot/first/file")
+	require.NoError(t, err)
+	_, err = reader.ReadAt(actual, 2*offset-8192)
+	require.NoError(t, err)
+
+	writer := c.NewScriptedNativeClient("writer").OpenFile("file")
+	writer.GetLayout()
+	writer.SaveData(offset, generateData(2, len(actual)))
+	_, err = reader.ReadAt(actual, offset)
+	require.NoError(t, err)
+	harness.RequireEqualBytes(t, content[offset:offset+len(actual)], actual, "a read under the earlier layout")
+}
