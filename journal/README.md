@@ -106,6 +106,7 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 
 ## Metadata log, members and failover
 
+- [Member disks that fill](full-member-disks.md)
 - [The metadata log](metadata-log.md)
 - [Changing the members of a running cluster](membership.md)
 - [A slow leader hands over](slow-leader.md)

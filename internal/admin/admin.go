@@ -50,6 +50,8 @@ type Backend interface {
 	AcceptUnsavedWrites(ctx context.Context, path string) error
 	// EvictClient releases all state of the named NFS client, as a lease expiry does.
 	EvictClient(ctx context.Context, clientName string) error
+	// ReportMemberDisk records the free space of a member.
+	ReportMemberDisk(ctx context.Context, report MemberDiskReport) error
 }
 
 // ServerStates is the part of Backend that can end a wait for witnesses.

@@ -28,6 +28,7 @@ func NewHandler(backend Backend) http.Handler {
 		return backend.ListVerifications(ctx, r.File)
 	})
 	registerHistory(mux, backend)
+	registerMemberDisks(mux, backend)
 	registerCall(mux, getActivityPath, func(ctx context.Context, _ request) (Activity, error) {
 		return backend.GetActivity(ctx)
 	})

@@ -56,6 +56,8 @@ func (s Status) AssessHealth() Health {
 	switch {
 	case s.LacksLogWitnesses:
 		return Health{"Cannot write", SeverityCritical, slices.Insert(problems, 0, "changes wait for the witnesses that are offline; start them or declare them dead")}
+	case s.IsMetadataFull:
+		return Health{"Full", SeverityCritical, slices.Insert(problems, 0, "the metadata server refuses new files")}
 	case s.Repair.AtRiskFileCount > 0 || s.LostFlushCount > 0:
 		return Health{"At risk", SeverityCritical, problems}
 	case len(problems) > 0:
@@ -86,6 +88,7 @@ func (s Status) listProblems() []string {
 	}
 	addProblem(countMatches(s.Members, func(member Member) bool { return !member.State.isCurrent() }), "metadata member", "not in sync")
 	addProblem(countMatches(s.Witnesses, func(witness Witness) bool { return witness.IsDedicated && !witness.IsOnline }), "witness host", "offline")
+	problems = append(problems, s.listMemberDiskProblems()...)
 	addProblem(len(s.Grace.MissingClients), "client", "missing")
 	addProblem(s.InterruptedFlushCount, "file", "awaiting a flush")
 	addProblem(s.PendingRepairCount, "repair", "pending")

@@ -9,7 +9,9 @@ import (
 
 // Status is the health of a cluster, as its active MDS member sees it.
 type Status struct {
-	Health Health `json:"health"`
+	// IsMetadataFull is true while new names are refused, because no majority of the members has space.
+	IsMetadataFull bool   `json:"metadata_full"`
+	Health         Health `json:"health"`
 	// MDSAddress is the host:port at which the active member serves NFS.
 	MDSAddress string `json:"mds_address"`
 	// LeaderID is the member ID of the active member.
@@ -152,6 +154,7 @@ type Member struct {
 	NFSAddress   string      `json:"nfs_address"`
 	AdminAddress string      `json:"admin_address"`
 	RaftAddress  string      `json:"raft_address"`
+	Disk         MemberDisk  `json:"disk"`
 }
 
 // GraceStatus describes the grace period after an MDS restart.

@@ -26,8 +26,7 @@ func (n *node) serveWithoutLeader(ctx context.Context, connection net.Conn, perm
 
 // forwardDeclarations tells each new leader which servers the operator has declared dead during the wait for it.
 func (n *node) forwardDeclarations(ctx context.Context) {
-	self, _ := n.config.findMember(n.config.MemberID)
-	operator := admin.NewClient(admin.ClientConfig{Addresses: []string{self.AdminAddress}, TLS: n.config.Key.ClientTLSConfig(), RetryTimeout: time.Minute})
+	operator := n.newLeaderClient(time.Minute)
 	defer operator.Close()
 	for ctx.Err() == nil {
 		leaderID, leaderChanged := n.store.WatchLeaderID()
@@ -43,4 +42,10 @@ func (n *node) forwardDeclarations(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// newLeaderClient returns a client of this member's operator port, which leads to the leader.
+func (n *node) newLeaderClient(retryTimeout time.Duration) *admin.Client {
+	self, _ := n.config.findMember(n.config.MemberID)
+	return admin.NewClient(admin.ClientConfig{Addresses: []string{self.AdminAddress}, TLS: n.config.Key.ClientTLSConfig(), RetryTimeout: retryTimeout})
 }

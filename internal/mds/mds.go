@@ -21,6 +21,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/diskspace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/operator"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
@@ -135,6 +136,10 @@ func Run(ctx context.Context, config Config) error {
 	for _, member := range config.Members {
 		peers[member.ID] = member.RaftAddress
 	}
+	disk := &diskspace.Monitor{Directory: config.Directory}
+	if err := disk.ShrinkReserve(); err != nil {
+		config.Logger.Warn("cannot shrink the reserve file", "error", err)
+	}
 	store, err := metastore.Open(metastore.Config{
 		Directory: config.Directory, MemberID: config.MemberID, Peers: peers, Listener: config.Key.GuardListener(config.RaftListener),
 		ServerTLS: config.Key.ServerTLSConfig(), ClientTLS: config.Key.ClientTLSConfig(), Logger: config.Logger,
@@ -165,6 +170,7 @@ func Run(ctx context.Context, config Config) error {
 		n.leaderlessServer.serveCalls(admin.NewLeaderlessHandler(operator.LeaderlessBackend{GetMembership: n.config.getMembership, Servers: n.leaderless}))
 	})
 	tasks.Go(func() { n.forwardDeclarations(runCtx) })
+	tasks.Go(func() { n.monitorDisk(runCtx, disk) })
 	if config.History != nil {
 		tasks.Go(func() { config.History.Run(runCtx) })
 	}

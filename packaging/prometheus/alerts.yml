@@ -14,6 +14,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Metadata member {{ $labels.member }} is unreachable or behind."
+      - alert: MirrorfsMemberLowSpace
+        expr: mirrorfs_member_low_space == 1 or mirrorfs_member_free_bytes / mirrorfs_member_capacity_bytes < 0.15
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of metadata member {{ $labels.member }} is short of space or inodes."
+      - alert: MirrorfsMetadataFull
+        expr: mirrorfs_metadata_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "New files are refused, because the disks of the metadata members are full."
       - alert: MirrorfsRepeatedFailover
         expr: changes(mirrorfs_mds_term[15m]) > 3
         labels: {severity: warning}

@@ -40,3 +40,16 @@ tests:
         exp_alerts:
           - exp_labels: {directory_id: "7", severity: warning}
             exp_annotations: {summary: The quota of directory 7 is over 90% used.}
+  - name: a member's disk alerts early, but not before its first report
+    interval: 1m
+    input_series:
+      - {series: 'mirrorfs_member_free_bytes{member="1"}', values: 10x5}
+      - {series: 'mirrorfs_member_capacity_bytes{member="1"}', values: 100x5}
+      - {series: 'mirrorfs_member_free_bytes{member="2"}', values: 0x5}
+      - {series: 'mirrorfs_member_capacity_bytes{member="2"}', values: 0x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MirrorfsMemberLowSpace
+        exp_alerts:
+          - exp_labels: {member: "1", severity: warning}
+            exp_annotations: {summary: The disk of metadata member 1 is short of space or inodes.}

@@ -22,6 +22,9 @@ func (c *compound) executeOperation(args nfs4.Args) (xdr.Value, error) {
 	if c.hasRequest && nfs4.NeedsReplayRecord(args) && c.request.IsExpired(c.decoder.Tag) {
 		return nil, nfs4.ErrDelay
 	}
+	if err := c.checkMetadataSpace(args); err != nil {
+		return nil, err
+	}
 	if err := c.admitBarrierOperation(args); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/usergroups"
@@ -52,6 +53,9 @@ type Config struct {
 
 // Server serves NFS for one leadership term. It is safe for concurrent use.
 type Server struct {
+	// IsMetadataFull makes new names fail with NFS4ERR_NOSPC.
+	IsMetadataFull atomic.Bool
+
 	leader             *metastore.Leader
 	sessions           *session.Manager
 	namespace          *namespace.Namespace

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
@@ -53,6 +55,11 @@ type Backend struct {
 	EncodeHistory func() (json.RawMessage, error)
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.
 	AwaitInvalidations func()
+	// IsMetadataFull receives the result of the reports in diskByMember.
+	IsMetadataFull *atomic.Bool
+
+	diskMutex    sync.Mutex
+	diskByMember map[uint64]admin.MemberDisk
 }
 
 var _ admin.Backend = (*Backend)(nil)

@@ -31,6 +31,7 @@ func (b *Backend) WriteMetrics(ctx context.Context, writer monitoring.Writer) er
 		writer.WithLabel("member", strconv.FormatUint(member.ID, 10)).WriteFlag("member_healthy",
 			"Whether the member is reachable and has caught up.", member.State == admin.MemberLeader || member.State == admin.MemberFollower)
 	}
+	writeMemberDiskMetrics(writer, status)
 	writeServerMetrics(writer, status.DataServers)
 	for kind, snapshot := range b.GetLatencies() {
 		writer.WithLabel("kind", kind).WriteHistogram("mds_request_duration_seconds", "Duration of NFS compounds.", snapshot)

@@ -76,6 +76,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	status.Repair.IsLowerBound = counts.IsLowerBound || census.IsLowerBound || domainScanCount > 0
 	var membersErr error
 	status.Members, membersErr = b.listMembers(ctx)
+	b.addMemberDisks(&status)
 	status.CapacityBytes, status.FreeBytes = b.Registry.GetSpace()
 	b.Registry.AwaitWitnessSelection(ctx)
 	b.addWitnesses(&status)
