@@ -187,6 +187,7 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 
 ## Server health, placement and maintenance
 
+- [Data servers with a slow or blocked link](gray-data-servers.md)
 - [Spellings of a failure domain](failure-domain-spellings.md)
 - [Deciding whether a host can stop](stop-check.md)
 - [Busy disks, slow disks and the memory of a data server](overload.md)

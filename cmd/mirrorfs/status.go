@@ -180,6 +180,9 @@ func formatDiskCondition(server admin.DataServer) string {
 	if server.IsSlow {
 		conditions = append(conditions, "slow")
 	}
+	if server.LinkFault != "" {
+		conditions = append(conditions, string(server.LinkFault))
+	}
 	if server.IsFull {
 		conditions = append(conditions, "full")
 	}

@@ -89,6 +89,7 @@ func (s Status) listProblems() []string {
 	addProblem(countMatches(s.Members, func(member Member) bool { return !member.State.isCurrent() }), "metadata member", "not in sync")
 	addProblem(countMatches(s.Witnesses, func(witness Witness) bool { return witness.IsDedicated && !witness.IsOnline }), "witness host", "offline")
 	problems = append(problems, s.listMemberDiskProblems()...)
+	problems = append(problems, s.listLinkProblems()...)
 	addProblem(len(s.Grace.MissingClients), "client", "missing")
 	addProblem(s.InterruptedFlushCount, "file", "awaiting a flush")
 	addProblem(s.PendingRepairCount, "repair", "pending")

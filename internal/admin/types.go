@@ -221,6 +221,8 @@ type DataServer struct {
 	ObjectCount uint64 `json:"object_count"`
 	// IsSlow is true while the disk syncs far slower than those of the other servers.
 	IsSlow bool `json:"slow"`
+	// LinkFault has the same effect on new files and reads as IsSlow.
+	LinkFault LinkFault `json:"link_fault"`
 	// IsFull is true while the server refuses writes for lack of space.
 	IsFull bool `json:"full"`
 	// IsWitnessed means that the metadata server has recorded all Linux flushes of the server's latest run.

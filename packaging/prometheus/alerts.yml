@@ -76,6 +76,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Data server {{ $labels.server }} has a slow disk."
+      - alert: MirrorfsLinkFault
+        expr: max_over_time(mirrorfs_server_link_fault[2m]) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The link of data server {{ $labels.server }} is slow, or blocked for clients."
       - alert: MirrorfsFullDisk
         expr: mirrorfs_server_full == 1
         for: 1m

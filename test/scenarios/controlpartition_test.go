@@ -25,6 +25,8 @@ import (
 type partitionedListener struct {
 	net.Listener
 	isInboundBlocked, isOutboundBlocked atomic.Bool
+	// bytesPerSecond limits what each connection receives, unless it is zero.
+	bytesPerSecond atomic.Int64
 }
 
 type partitionedConnection struct {
@@ -50,7 +52,11 @@ func waitWhileSet(flag *atomic.Bool) {
 
 func (c partitionedConnection) Read(buffer []byte) (int, error) {
 	defer waitWhileSet(&c.listener.isInboundBlocked)
-	return c.Conn.Read(buffer)
+	count, err := c.Conn.Read(buffer)
+	if rate := c.listener.bytesPerSecond.Load(); rate != 0 {
+		time.Sleep(time.Duration(int64(count) * int64(time.Second) / rate))
+	}
+	return count, err
 }
 
 func (c partitionedConnection) Write(data []byte) (int, error) {

@@ -59,6 +59,8 @@ func describeServer(server admin.DataServer) condition {
 		state = "full"
 	case server.IsSlow:
 		state = "slow"
+	case server.LinkFault != "":
+		state = string(server.LinkFault)
 	case server.State == admin.ServerActive:
 		severity = admin.SeverityGood
 	}

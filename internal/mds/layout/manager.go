@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -42,6 +43,7 @@ type Sessions interface {
 	GetLeasePeriod() time.Duration
 	IsInGrace(clientstate.Key) bool
 	HasClient(clientstate.Key) bool
+	GetHost(clientstate.Key) netip.Addr
 	GetProfile(clientstate.Key) clientstate.Profile
 	GetDataPath(clientstate.Key) clientstate.DataPath
 	// RecallLayout sends one CB_LAYOUTRECALL and returns its status or a transport error.

@@ -143,6 +143,9 @@ func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, d
 		case isServerFault(failure.Status) && !slices.Contains(faulty, store):
 			faulty = append(faulty, store)
 			m.getClient(client).recordFault(file.ID, store, m.Sessions.GetProfile(client).GetFaultMemory())
+			if failure.Status == nfs4.ErrNXIO {
+				m.Registry.ReportUnreachable(m.Sessions.GetHost(client), store)
+			}
 		}
 	}
 	stores := listWriteErrorStores(deviceErrors, file.IsHeldBy(client))

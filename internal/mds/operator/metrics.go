@@ -71,6 +71,7 @@ func writeServerMetrics(clusterWriter monitoring.Writer, servers []admin.DataSer
 		writer.WithLabel("state", string(server.State)).WriteFlag("server_state", "Administrative state of a data server.", true)
 		writer.WriteFlag("server_online", "Whether a data server is admitted and answers probes.", server.IsOnline)
 		writer.WriteFlag("server_slow", "Whether a disk syncs far slower than the others.", server.IsSlow)
+		writer.WriteFlag("server_link_fault", "Whether the link of a data server is slow, or blocked for clients.", server.LinkFault != "")
 		writer.WriteFlag("server_full", "Whether a data server refuses writes for lack of space.", server.IsFull)
 		writer.WriteGauge("server_capacity_bytes", "Capacity of a data server.", float64(server.CapacityBytes))
 		writer.WriteGauge("server_free_bytes", "Free space of a data server.", float64(server.FreeBytes))

@@ -168,7 +168,7 @@ func describeServer(view *serverregistry.View) admin.DataServer {
 		Name: view.Name, State: state, IsOnline: view.State == recovery.ServerUp, FailureDomain: view.FailureDomain,
 		NFSAddress: view.NFSAddress, ControlAddress: view.ControlAddress, Store: view.Store, Boot: view.Boot,
 		CapacityBytes: view.Health.CapacityBytes, FreeBytes: view.Health.FreeBytes, ObjectCount: view.Health.ObjectCount, LiveBytes: view.Health.LiveBytes,
-		IsSlow: view.IsSlow || view.IsHung(), IsFull: view.IsFull, Version: view.Version, IsWitnessed: view.AreFlushesRecorded,
+		LinkFault: view.LinkFault, IsSlow: view.HasSlowDisk || view.IsHung(), IsFull: view.IsFull, Version: view.Version, IsWitnessed: view.AreFlushesRecorded,
 		IsTimedOut: state == admin.ServerDead && view.Policy != serverregistry.PolicyDead && view.Policy != serverregistry.PolicyDraining,
 	}
 }

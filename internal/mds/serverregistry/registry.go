@@ -77,6 +77,7 @@ type Registry struct {
 	copyRoutes           sync.Map
 	reservations         spaceReservations
 	referenceSyncLatency atomic.Int64
+	linkReports          linkReports
 	readWatermark        object.Watermark
 	tombstoneWatermark   object.Watermark
 	spaceSource          atomic.Pointer[func(recovery.Shortage) bool]
@@ -119,6 +120,7 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 	}
 	r.tasks.Go(r.runConfirmation)
 	r.tasks.Go(r.updateStatistics)
+	r.tasks.Go(r.monitorLinks)
 	r.tasks.Go(r.runTermConfirmations)
 	r.tasks.Go(r.reportPositions)
 	r.tasks.Go(func() { r.runAfterChanges(r.publishWitnessStates) })

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -140,6 +141,9 @@ type View struct {
 	Health control.ProbeReply
 	// Disk is zero until the server has described it in this term.
 	Disk control.Disk
+	// HasSlowDisk and LinkFault are the causes of Server.IsSlow.
+	HasSlowDisk bool
+	LinkFault   admin.LinkFault
 
 	isDedicatedWitness, mustConfirm bool
 	confirmedRuns                   []object.BootID
@@ -185,6 +189,7 @@ type server struct {
 	health     control.ProbeReply
 	disk       control.Disk
 	isSlow     bool
+	linkFault  admin.LinkFault
 	version    string
 	// receiptSequence stores the increases of record.Sequence by RecordReceipt. It is nil until it is loaded.
 	receiptSequence *metastore.Counter
@@ -237,7 +242,7 @@ func (s *server) publish() {
 		Server: recovery.Server{
 			State: s.getState(), FailureDomain: record.FailureDomain,
 			Boot: record.Boot, PreviousBoot: record.PreviousBoot, RollbackEpoch: record.RollbackEpoch,
-			IsFull: s.health.IsFull, IsSlow: s.isSlow, IsDraining: record.Policy != PolicyActive && record.Policy != PolicyMaintenance,
+			IsFull: s.health.IsFull, IsSlow: s.isSlow || s.linkFault != "", IsDraining: record.Policy != PolicyActive && record.Policy != PolicyMaintenance,
 		},
 		Store: record.Store, Name: record.Name,
 		NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress,
@@ -247,6 +252,7 @@ func (s *server) publish() {
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
 	view.DownTime = s.downTime
+	view.HasSlowDisk, view.LinkFault = s.isSlow, s.linkFault
 	view.confirmedRuns = record.listConfirmedRuns()
 	view.areAllRunsConfirmed = record.UnconfirmedBoot == 0
 	view.AreFlushesRecorded = record.Boot != 0 && !record.HasUnrecordedFlushes

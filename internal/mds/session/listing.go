@@ -32,3 +32,11 @@ func (m *Manager) GetOwnerID(key clientstate.Key) string {
 	}
 	return ""
 }
+
+// GetHost returns a client's address, which is invalid if the client is unknown.
+func (m *Manager) GetHost(key clientstate.Key) netip.Addr {
+	if c := m.findClient(key); c != nil {
+		return c.host
+	}
+	return netip.Addr{}
+}

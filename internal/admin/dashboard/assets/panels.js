@@ -117,6 +117,7 @@ function createServerBadge(server) {
   if (server.state !== "active") return createBadge(server.online || server.state === "dead" ? server.state : `${server.state}, offline`, server.state === "dead" ? "critical" : "blue");
   if (!server.online) return createBadge("offline", "critical");
   if (server.full || server.slow) return createBadge(server.full ? "full" : "slow", selectTone(server.full, true));
+  if (server.link_fault) return createBadge(server.link_fault, selectTone(false, true));
   return createBadge("online", "good");
 }
 

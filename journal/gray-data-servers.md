@@ -1,0 +1,30 @@
+# Data servers with a slow or blocked link
+
+## Problem
+
+A data server on 100 Mbit/s still received 18 of 60 new files, of which 32 MiB took 2.8 s instead of 0.14 s. With 5% packet loss they took 20 to 38 s.
+A server that only clients could not reach cost each of them up to 20 s. The health was `Healthy`, because only the disk's sync latency counted.
+
+## Options for a slow link
+
+Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| Clients report the latency of each mirror | A hot server looks the same as a bad link. Once clients avoid the server the evidence stops, so the verdict must time out and flap. Old and Linux clients would need other code. |
+| The round trip of the existing probes | A small message does not show the bandwidth, and a queue from load does raise it. |
+| A transfer to the NFS port | It is the clients' path, but a server at its memory limit delays large calls there, so a busy disk would look like a bad link. |
+| **A transfer of 1 MiB to the control port, compared with two to other failure domains** | Chosen. It needs no protocol change, and goes on measuring a server that has no clients left. |
+
+The verdict feeds the existing state of a slow disk, so placement, reads and writers needed no change.
+
+## A blocked link
+
+The MDS cannot measure the clients' path, so it counts their existing `NFS4ERR_NXIO` reports by host. A host that was itself cut off
+reports several failure domains, and is ignored. Nothing but a new attempt shows a recovery, so the period doubles instead.
+
+## What it misses
+
+- A slow link that the control port does not use, or that is slow only from the server or only for some clients.
+- Packet loss on a host that still moves 25 MiB/s in total.
+- Other programs' traffic that saturates a link counts as a fault. Avoiding that server is right anyway.
