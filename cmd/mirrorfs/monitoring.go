@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/spf13/pflag"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
 )
 
@@ -14,6 +16,10 @@ func newHTTPServer(handler http.Handler) *http.Server {
 		Handler: handler, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
 		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 	}
+}
+
+func addMetricsFlag(flags *pflag.FlagSet, address *string) {
+	flags.StringVar(address, "metrics-listen", "", "serve /metrics, /healthz and /readyz, without authentication, on `HOST:PORT`")
 }
 
 // startMonitoring serves a new Endpoint at address until the process ends. It returns nil for an empty address.

@@ -49,7 +49,7 @@ type listenerFlags struct {
 func (s *listenerFlags) register(flags *pflag.FlagSet, defaultNFSAddress string) {
 	flags.StringVar(&s.nfsAddress, "nfs-listen", defaultNFSAddress, "serve NFS on `HOST:PORT`")
 	flags.Uint32Var(&s.maxHostConnectionCount, "max-host-connections", connlimit.DefaultMaxHostConnectionCount, "`COUNT` of NFS clients that one address may have")
-	flags.StringVar(&s.metricsAddress, "metrics-listen", "", "serve /metrics, /healthz and /readyz, without authentication, on `HOST:PORT`")
+	addMetricsFlag(flags, &s.metricsAddress)
 	flags.StringVar(&s.pprofAddress, "pprof-listen", "", "serve Go profiles, without authentication, on `HOST:PORT`")
 }
 

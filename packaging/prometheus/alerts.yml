@@ -8,6 +8,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No metadata server member is active, so all clients wait."
+      - alert: MirrorfsProcessDown
+        expr: up{job=~"mirrorfs.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The server or mount at {{ $labels.instance }} is dead or unreachable."
+      - alert: MirrorfsMountDisconnected
+        expr: mirrorfs_mount_ready == 0 and on () mirrorfs_mds_active == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mount at {{ $labels.instance }} cannot reach the active metadata server."
+      - alert: MirrorfsLowDescriptors
+        expr: process_open_fds{job=~"mirrorfs.*"} / process_max_fds > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The process at {{ $labels.instance }} uses over 80% of its file descriptors."
       - alert: MirrorfsMemberUnhealthy
         expr: mirrorfs_member_healthy == 0
         for: 5m

@@ -53,3 +53,22 @@ tests:
         exp_alerts:
           - exp_labels: {member: "1", severity: warning}
             exp_annotations: {summary: The disk of metadata member 1 is short of space or inodes.}
+  - name: a dead process and a cut-off mount alert, but no target of another job does
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mirrorfs",instance="a"}', values: 0x5}
+      - {series: 'up{job="other",instance="b"}', values: 0x5}
+      - {series: 'mirrorfs_mount_ready{instance="c"}', values: 0x5}
+      - {series: 'mirrorfs_mds_active{instance="d"}', values: 1x3 0 0}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MirrorfsProcessDown
+        exp_alerts:
+          - exp_labels: {job: mirrorfs, instance: a, severity: warning}
+            exp_annotations: {summary: The server or mount at a is dead or unreachable.}
+      - eval_time: 3m
+        alertname: MirrorfsMountDisconnected
+        exp_alerts:
+          - exp_labels: {instance: c, severity: warning}
+            exp_annotations: {summary: The mount at c cannot reach the active metadata server.}
+      - {eval_time: 5m, alertname: MirrorfsMountDisconnected}

@@ -59,6 +59,9 @@ func TestMetricsCountTrafficAndCoverTheAlertRules(t *testing.T) {
 	rules, err := os.ReadFile(alertDirectory + "alerts.yml")
 	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`mirrorfs_\w+`).FindAllString(string(rules), -1) {
+		if name == "mirrorfs_mount_ready" {
+			continue // TestMountExportsMetrics needs a FUSE device, and checks it.
+		}
 		require.True(t, regexp.MustCompile(`\n`+name+`[ {]`).MatchString(metrics), "no server exports %s", name)
 	}
 }

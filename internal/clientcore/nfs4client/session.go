@@ -141,13 +141,14 @@ func (s *Session) Close() {
 // AwaitLease returns at once while the lease is certainly valid. Otherwise it
 // renews the lease, which recovers from its expiry if necessary.
 func (s *Session) AwaitLease(ctx context.Context) error {
-	if s.getTimeSinceRenewal() < time.Duration(s.leasePeriod.Load()) {
+	if s.GetTimeSinceRenewal() < time.Duration(s.leasePeriod.Load()) {
 		return nil
 	}
 	return s.Call(ctx, Request{Build: func(*Compound) {}})
 }
 
-func (s *Session) getTimeSinceRenewal() time.Duration {
+// GetTimeSinceRenewal returns the age of the latest request that the server has answered.
+func (s *Session) GetTimeSinceRenewal() time.Duration {
 	now := time.Now()
 	return max(now.Sub(s.startedAt)-time.Duration(s.renewedAt.Load()), time.Duration(now.UnixNano()-s.renewedWallTime.Load()))
 }
@@ -267,7 +268,7 @@ func (s *Session) keepAlive(ctx context.Context, table *slotTable) {
 				table.markLost()
 			}
 		case <-timer.C:
-			if s.getTimeSinceRenewal() >= interval/2 {
+			if s.GetTimeSinceRenewal() >= interval/2 {
 				_, err = s.sendOn(ctx, table, &Request{Build: func(*Compound) {}, isUrgent: true})
 			}
 			timer.Reset(interval)

@@ -33,6 +33,9 @@ func (b *Budget) getLimit(fileBytes int64) int64 {
 
 func (b *Budget) getStreamLimit() int64 { return b.LimitBytes - b.LimitBytes/reserveDivisor }
 
+// GetUsage returns the usage in bytes.
+func (b *Budget) GetUsage() int64 { return b.used.Load() }
+
 // IsInUse reports whether the usage is above zero.
 func (b *Budget) IsInUse() bool { return b.used.Load() > 0 }
 
