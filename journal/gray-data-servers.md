@@ -18,6 +18,8 @@ Only the last was built.
 
 The verdict feeds the existing state of a slow disk, so placement, reads and writers needed no change.
 
+The first version counted traffic only from its first check of a run, and so missed a server whose writes had all preceded that check.
+
 ## A blocked link
 
 The MDS cannot measure the clients' path, so it counts their existing `NFS4ERR_NXIO` reports by host. A host that was itself cut off

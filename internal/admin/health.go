@@ -87,7 +87,7 @@ func (s Status) listProblems() []string {
 		}), "data server", string(condition))
 	}
 	addProblem(countMatches(s.Members, func(member Member) bool { return !member.State.isCurrent() }), "metadata member", "not in sync")
-	addProblem(countMatches(s.Witnesses, func(witness Witness) bool { return witness.IsDedicated && !witness.IsOnline }), "witness host", "offline")
+	addProblem(s.CountOfflineWitnessHosts(), "witness host", "offline")
 	problems = append(problems, s.listMemberDiskProblems()...)
 	problems = append(problems, s.listLinkProblems()...)
 	addProblem(len(s.Grace.MissingClients), "client", "missing")
@@ -107,6 +107,11 @@ func (s DataServer) isWritable() bool { return s.isInService() && !s.IsFull }
 
 // CountWritableServers returns the number of data servers that accept new mirrors.
 func (s Status) CountWritableServers() int { return countMatches(s.DataServers, DataServer.isWritable) }
+
+// CountOfflineWitnessHosts returns the number of dedicated witnesses that do not answer.
+func (s Status) CountOfflineWitnessHosts() int {
+	return countMatches(s.Witnesses, func(witness Witness) bool { return witness.IsDedicated && !witness.IsOnline })
+}
 
 // countDomains counts a server without a failure domain as its own.
 func (s Status) countDomains(isMatch func(DataServer) bool) int {

@@ -34,6 +34,8 @@ type Status struct {
 	PendingRepairCount       int    `json:"pending_repair_count"`
 	PendingDeletionCount     int    `json:"pending_deletion_count"`
 	RepairBytesCopied        uint64 `json:"repair_bytes_copied"`
+	// LinkSampleBytes is what this term has sent to measure the links of data servers.
+	LinkSampleBytes uint64 `json:"link_sample_bytes"`
 
 	// These counters start at zero in each term.
 	ReclaimedIntentCount   uint64 `json:"reclaimed_intent_count"`

@@ -14,6 +14,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The server or mount at {{ $labels.instance }} is dead or unreachable."
+      - alert: MirrorfsWitnessOffline
+        expr: mirrorfs_offline_witness_hosts > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} dedicated witnesses are offline."
       - alert: MirrorfsMountDisconnected
         expr: mirrorfs_mount_ready == 0 and on () mirrorfs_mds_active == 1
         for: 2m

@@ -32,11 +32,11 @@ func TestMountExportsMetrics(t *testing.T) {
 	require.NoError(t, file.Sync())
 	require.Contains(t, fetchMetrics(), "\nmirrorfs_mount_ready 1\n")
 
-	require.NoError(t, cluster.KillNode("mds0"))
+	require.NoError(t, cluster.PauseNode("mds0"))
 	_, err = file.WriteString("unsaved")
 	require.NoError(t, err)
 	duringOutage := fetchMetrics()
-	require.NoError(t, cluster.StartNode("mds0"))
+	require.NoError(t, cluster.ResumeNode("mds0"))
 	require.Regexp(t, `\nmirrorfs_mount_unsaved_bytes [1-9]`, duringOutage)
 	require.NoError(t, file.Sync())
 	waitUntil(t, "no write is unsaved", func() bool { return strings.Contains(fetchMetrics(), "\nmirrorfs_mount_unsaved_bytes 0\n") })

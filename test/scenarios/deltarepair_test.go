@@ -59,9 +59,13 @@ func repairAfterDeadWriter(t testing.TB, size int) (copiedBytes uint64, reads re
 	}
 
 	before := c.sumDataServerReads()
+	earlierSampleBytes := c.GetStatus().LinkSampleBytes
 	scripted.Disconnect()
 	harness.WaitUntil(t, "the file is repaired", func() bool { return c.ExplainFile("large").State == "clean" })
+	// The writes above cause link measurements, which are no cost of the repair.
+	sampleBytes := c.GetStatus().LinkSampleBytes - earlierSampleBytes
 	after := c.sumDataServerReads()
+	before.systemCallBytes = min(before.systemCallBytes+sampleBytes, after.systemCallBytes)
 	c.requireIntact(contentByPath{"large": content})
 	return c.ReadEvents().SumCopiedBytes(), readCounts{after.diskBytes - before.diskBytes, after.systemCallBytes - before.systemCallBytes}
 }
@@ -71,6 +75,7 @@ func TestRepairAfterDeadWriterCostsOnlyTheDifferences(t *testing.T) {
 	const size = 64 * mebibyte
 	copiedBytes, reads := repairAfterDeadWriter(t, size)
 	require.EqualValues(t, 16*kibibyte, copiedBytes)
+	t.Logf("the data servers have read %d bytes", reads.systemCallBytes)
 	require.Less(t, reads.systemCallBytes, uint64(size/16))
 }
 

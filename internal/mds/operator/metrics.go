@@ -31,6 +31,7 @@ func (b *Backend) WriteMetrics(ctx context.Context, writer monitoring.Writer) er
 		writer.WithLabel("member", strconv.FormatUint(member.ID, 10)).WriteFlag("member_healthy",
 			"Whether the member is reachable and has caught up.", member.State == admin.MemberLeader || member.State == admin.MemberFollower)
 	}
+	writer.WriteGauge("offline_witness_hosts", "Dedicated witnesses that do not answer.", float64(status.CountOfflineWitnessHosts()))
 	writeMemberDiskMetrics(writer, status)
 	writeServerMetrics(writer, status.DataServers)
 	for kind, snapshot := range b.GetLatencies() {

@@ -47,6 +47,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 		PendingRepairCount:       max(counts.PendingRepairs, pendingServerCount),
 		PendingDeletionCount:     b.Registry.CountPendingDeletions(),
 		RepairBytesCopied:        b.Repairs.GetBytesCopied(),
+		LinkSampleBytes:          b.Registry.GetLinkSampleBytes(),
 		ReclaimedIntentCount:     counters.ReclaimedIntents,
 		UnreclaimedIntentCount:   counters.UnreclaimedIntents,
 		AcceptedReportCount:      counters.AcceptedReports,

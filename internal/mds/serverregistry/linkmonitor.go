@@ -54,7 +54,7 @@ func (r *Registry) monitorLinks() {
 		var online []*monitoredLink
 		for _, s := range r.servers.Load().list {
 			if linkByServer[s] == nil {
-				linkByServer[s] = &monitoredLink{server: s, view: s.view.Load(), minRoundTrip: sampleTimeout}
+				linkByServer[s] = &monitoredLink{server: s, view: &View{}, minRoundTrip: sampleTimeout}
 			}
 			link := linkByServer[s]
 			if link.observeServer(); link.view.State == recovery.ServerUp {
@@ -78,6 +78,9 @@ func (l *monitoredLink) observeServer() {
 	}
 	if sample := l.server.clockSample.Load(); sample != nil {
 		l.minRoundTrip = min(l.minRoundTrip, sample.ReceiveTime.Sub(sample.SendTime))
+	}
+	if current.Uptime < previous.Uptime {
+		previous = control.ProbeReply{}
 	}
 	if elapsed := current.Uptime - previous.Uptime; elapsed > 0 {
 		// The counters start at zero in each run.
@@ -155,12 +158,16 @@ func (l *monitoredLink) measureTransfer() time.Duration {
 		return sampleTimeout
 	}
 	defer client.Close()
+	r.linkSampleBytes.Add(uint64(len(samplePayload)))
 	duration, err := client.MeasureTransfer(ctx, samplePayload[:])
 	if err != nil {
 		return sampleTimeout
 	}
 	return duration
 }
+
+// GetLinkSampleBytes returns what this term has sent to measure links.
+func (r *Registry) GetLinkSampleBytes() uint64 { return r.linkSampleBytes.Load() }
 
 func (l *monitoredLink) publishFault() {
 	if fault := l.getFault(time.Now()); fault != l.view.LinkFault {

@@ -78,6 +78,7 @@ type Registry struct {
 	reservations         spaceReservations
 	referenceSyncLatency atomic.Int64
 	linkReports          linkReports
+	linkSampleBytes      atomic.Uint64
 	readWatermark        object.Watermark
 	tombstoneWatermark   object.Watermark
 	spaceSource          atomic.Pointer[func(recovery.Shortage) bool]
