@@ -31,7 +31,7 @@ func TestHealthCountsIdleFilesOfOfflineServers(t *testing.T) {
 		require.Error(t, err)
 	}
 	c.RestartMDS()
-	require.Positive(t, c.GetStatus().Repair.AtRiskFileCount)
+	require.Positive(t, c.GetDiagnosticStatus().Repair.AtRiskFileCount)
 
 	c.startNodes("ds0", "ds1", "ds2")
 	require.Zero(t, c.WaitUntilVerified().Repair.AtRiskFileCount)
