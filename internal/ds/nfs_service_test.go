@@ -133,6 +133,18 @@ func TestAccessModeIsEnforced(t *testing.T) {
 	s.requireContent([]byte("data"))
 }
 
+func TestHandleOfASnapshotIsReadOnlyAndExpiresWithTheNextFence(t *testing.T) {
+	s := startServer(t, Config{})
+	s.writeObject(0, []byte("data"))
+	handle := s.signHandle(filehandle.AccessReadUnchanged, 2)
+	require.ErrorIs(t, s.writeStable(handle, 0, []byte("more")), nfs3.ErrAccess)
+	_, err := s.sendRead(handle, 0, 4)
+	require.NoError(t, err)
+	s.fenceObject(3)
+	_, err = s.sendRead(handle, 0, 4)
+	require.ErrorIs(t, err, nfs3.ErrStale)
+}
+
 func TestShortObjectGivesAnErrorInsteadOfZeros(t *testing.T) {
 	s := startServer(t, Config{})
 	handle := testSigner.Sign(s.identity.Store, filehandle.Handle{
