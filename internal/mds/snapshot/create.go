@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxParallelCloneCount bounds the load that a creation adds, and so the delay of each writer.
-	maxParallelCloneCount = 1024
+	// maxParallelCloneCount bounds the load that a creation adds, and so the delay of each writer; see journal/snapshots.md.
+	maxParallelCloneCount = 128
 	// cloneTimeout is how long a creation or a restore waits for the data servers of one file.
 	cloneTimeout = 30 * time.Second
 )
