@@ -54,7 +54,8 @@ Beside a cached writer, only a SETATTR now lowers the size, because it holds the
 the next SETATTR waits for it, and a WRITE that has only zeros in those bytes gets `EINTR`.
 
 Linux 7.3 then passed 28 of 28 runs, but 6.1 and 6.12 still failed 2 of 12. Their readers sleep for a write's last page while they hold the earlier ones, which a
-push could have dropped and a fill padded again. On those kernels, such a drop now borrows the inode's lock.
+push could have dropped and a fill padded again. On those kernels, such a drop now borrows the inode's lock. One of 10 further runs failed, which 90 traced rounds did not repeat.
+Other drops can have the same effect, so a write now also stores its data over a page that may be padded.
 
 ## Untraced appends after `O_TRUNC`
 

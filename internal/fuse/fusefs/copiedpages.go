@@ -20,12 +20,13 @@ func findLastPage(copied byteRange) (page byteRange, mayBeLocked bool) {
 	return page, copied.start > page.start || copied.end < page.end
 }
 
-// correctCopiedPages replaces the kernel's copy of an append that the file has at a later offset. A reader can be waiting for
-// the locked last page, and hold the preceding ones despite their drop. It wakes after the reply, and uses the size of that time.
+// correctCopiedPages replaces the kernel's copy of an append that the file has at a later offset, and a page that a fill
+// may have padded after the copy. A reader can be waiting for the locked last page, and hold the preceding ones despite their drop. It wakes after the reply, and uses the size of that time.
 func (fs *fileSystem) correctCopiedPages(ctx context.Context, open *openFile, copied, written byteRange) error {
 	n := open.node
 	lastPage, mayBeLocked := findLastPage(copied)
-	if written.start <= copied.start || !mayBeLocked || lastPage.start <= copied.start ||
+	mayBePadded := written == copied && n.pages.paddedFillCount.Load() > 0 && n.pages.getSizes().min < lastPage.start
+	if written.start <= copied.start && !mayBePadded || !mayBeLocked || lastPage.start <= copied.start ||
 		!fs.connection.ReadersSleepWithPages() || len(n.readerThreads.listThreads()) == 0 {
 		return nil
 	}
@@ -35,6 +36,7 @@ func (fs *fileSystem) correctCopiedPages(ctx context.Context, open *openFile, co
 	}
 	// The store raises the size before it copies. Later readers wait in their GETATTR.
 	fs.connection.ReleaseReader()
+	pollUntilFinished([]byteRange{newByteRange(copied.start, len(content))}, n.pages.isFillingPage)
 	n.readerThreads.awaitRunnableThreads()
 	n.pages.mutex.Lock()
 	n.pages.raiseMaxSize(copied.start + uint64(len(content)))
