@@ -27,7 +27,10 @@ The push was skipped because of a cycle: A's commit waits for B's push, that for
 returns, and a reminder makes those calls wait. A second request after every commit would have cost a round trip whenever a file has a reader.
 
 A Linux host's push has no size, and fetching it can wait for that host. After 20 ms the mount revokes the file instead, so Linux's LAYOUTCOMMIT and CLOSE can wait.
-`linux/fuse-transfer-misses-linux-append` missed 1 of 20 appends before. Its `write` and `fdatasync` reach only data servers. Covering them would mean no layouts for any file that a mount has open.
+`linux/fuse-transfer-misses-linux-append` missed 1 of 20 appends before. Its `write` and `fdatasync` reach only data servers. The record of their flush therefore waits for the push.
+Refusing layouts for each file that a mount has open would need a recall at every `tail -f`, with its mark.
+
+A host that stores to a mapping reads the pushed range again, and drops only the pages whose digests differ. A list of exact ranges would be unbounded, and Linux gives none.
 
 ## Truncates
 

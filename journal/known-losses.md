@@ -36,7 +36,7 @@ Most of the repeated runs below precede the fixes of those regressions. The rela
 | 78 | Linux: an exit during a reclaim | Fixed | A relayed flush needs no layout, so an exiting process waits for it | `linux/exit-during-reclaim-skips-flush`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 79 | Linux: `ftruncate` to the cached size | Fixed under a lock; limit without one | Size refresh. Without a lock, nfs_setattr sends no size | linux/locked-truncate-does-nothing: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed 3 of 3 on each | [linux-size-refresh](linux-size-refresh.md) |
 | 80 | Linux: an open beside a writer | Limit | Linux defers the invalidation while it has the file open for writing | `linux/open-beside-writer-shows-old-pages` fails alike on knfsd | [relayed-linux-hosts](relayed-linux-hosts.md) |
-| 81 | FUSE: a transfer misses an append | Fixed; remainder is a limit | Push; a guard revokes a silent mount; fsync waits for a pending push. Limits: a silent host that has the file open for writing; a host that stores to a mapping; a direct Linux write before its fsync or close. | transfer-misses-new-append, transfer-on-paused-mount-ends-early, silent-mount-keeps-old-pages, transfer-beside-local-writer-misses-change, linux/fuse-transfer-misses-linux-append | [cache-guard](cache-guard.md) |
+| 81 | FUSE: a transfer misses an append | Fixed; remainder is a limit | Push; a guard revokes a silent mount; fsync waits for a pending push. Limits: a silent host that has the file open for writing; a host in its own truncate. | transfer-misses-new-append, transfer-on-paused-mount-ends-early, silent-mount-keeps-old-pages, transfer-beside-local-writer-misses-change, linux/fuse-transfer-misses-linux-append | [cache-guard](cache-guard.md) |
 | 82 | Linux: a restart during a rename | Limit | The name is absent between Linux's two RENAMEs | `linux/restart-in-linux-rename-hides-target`: 4 `ENOENT` on knfsd, 2 direct, 5 relayed | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 83 | A restore prefers a stale mirror | Fixed | The header records the epoch at which the object was last a complete mirror; restore takes the highest | operator/restore-prefers-stale-to-repaired-mirrors: 3 of 3; TestPrefixesDecideBetweenObjects | [current-prefix](current-prefix.md) |
 | 84 | FUSE: a directory lock | Limit | No request | fuse_dir_operations has neither lock nor flock (6.12) | [known-issues](../docs/known-issues.md) |

@@ -111,6 +111,11 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	if err != nil {
 		return nil, err
 	}
+	s.registry.SetFlushObserver(func(ctx context.Context, store object.StoreID) {
+		if s.awaitFiles() == nil {
+			s.nfs.PushLinuxFlushes(ctx, func(file object.FileID) bool { return s.layouts.MayBeFlushedTo(store, file) })
+		}
+	})
 	s.trash = trash.NewCollector(trash.Config{
 		Leader: leader, Namespace: s.namespace, Registry: s.registry,
 		ReleaseFile: s.nfs.ReleaseUnlinkedFile, ReleaseClosedFile: s.nfs.ReleaseClosedFile, ExpiredOpens: s.nfs,

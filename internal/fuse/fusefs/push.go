@@ -222,8 +222,7 @@ func (n *node) mayOnlyBeMapped() bool {
 	return n.mayHaveDirtyPages() && !slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.hasCalledWrite.Load() })
 }
 
-// publishChange is revalidate, but beside a writable mapping it drops only the changed pages. A direct read can have pinned any
-// page that this host stores to, and would lose its data. After the first store, only the pages that a truncate has cut are dropped.
+// publishChange is revalidate, but beside a writable mapping it drops only the changed pages.
 func (fs *fileSystem) publishChange(ctx context.Context, n *node, changed byteRange) error {
 	if !n.mayHaveDirtyPages() {
 		return fs.revalidate(ctx, n)
@@ -249,6 +248,11 @@ func (fs *fileSystem) publishChange(ctx context.Context, n *node, changed byteRa
 			err = fs.dropPages(n, changed)
 		}
 		if err != nil {
+			return err
+		}
+	}
+	if changed.start < changed.end && n.hasStoringOpen() {
+		if err := fs.dropChangedPages(ctx, n, changed); err != nil {
 			return err
 		}
 	}

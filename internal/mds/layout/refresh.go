@@ -56,6 +56,21 @@ func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
 		len(entry.Barrier.Marks) > 0 || tails.HasPendingHole(entry, 0, object.MaxLength)
 }
 
+// MayBeFlushedTo reports whether a Linux host may be writing a mirror of file on store.
+func (m *Manager) MayBeFlushedTo(store object.StoreID, file object.FileID) bool {
+	entry := m.Files.LockIfUncommitted(file)
+	if entry == nil {
+		return false
+	}
+	defer m.Files.Unlock(entry)
+	for index := range entry.File.Mirrors {
+		if entry.File.Mirrors[index].Store == store {
+			return entry.File.HasIntent() && entry.File.MayHaveUncommittedWrites()
+		}
+	}
+	return false
+}
+
 // QuerySyncedSize implements nfsserver.Layouts.
 func (m *Manager) QuerySyncedSize(ctx context.Context, file object.FileID) uint64 {
 	entry := m.Files.LockIfUncommitted(file)

@@ -77,7 +77,11 @@ func (c *compound) mayMissReceiver(file object.FileID) bool {
 func (c *compound) planPush(arguments nfs4.Args) {
 	var planned plannedPush
 	file := c.current.file
-	if open, isOpen := arguments.(*nfs4.OpenArgs); isOpen && open.Claim == nfs4.ClaimPrevious && open.ShareAccess&nfs4.ShareAccessPush != 0 {
+	open, isOpen := arguments.(*nfs4.OpenArgs)
+	if isOpen {
+		c.recordFollowedFile(open)
+	}
+	if isOpen && open.Claim == nfs4.ClaimPrevious && open.ShareAccess&nfs4.ShareAccessPush != 0 {
 		planned.clients = []clientstate.Key{c.client}
 	} else if c.savesContent(arguments) {
 		// This order misses no mount that completes its reclaim in between.

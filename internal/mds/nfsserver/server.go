@@ -66,6 +66,8 @@ type Server struct {
 	cacheLeases        *cachelease.Manager
 	pusher             *cachelease.Pusher
 	announcedTruncates announcedTruncates
+	// followedFiles is explained in recordFollowedFile.
+	followedFiles      sync.Map
 	termStartTime      time.Time
 	interruptedCreates *interruptedCreates
 	undeliveredGrants  undeliveredGrants

@@ -53,10 +53,11 @@ type Config struct {
 // Registry holds the data servers for one leadership term. It implements
 // recovery.Environment and is safe for concurrent use.
 type Registry struct {
-	config  Config
-	ctx     context.Context
-	tasks   sync.WaitGroup
-	history *history
+	config        Config
+	ctx           context.Context
+	tasks         sync.WaitGroup
+	history       *history
+	flushObserver atomic.Pointer[FlushObserver]
 
 	confirmation confirmation
 	dedicated    dedicatedWitnesses
