@@ -26,7 +26,9 @@ The guard stores the changed ranges with their commits. Meanwhile Linux hosts wr
 - Linux flushes before it asks for a lock, and again after the grant. A process that was already waiting makes only the second flush, so it gets the lock first.
 - A Go or FUSE client needs its grant before it tells an offset, so its OPEN states `O_APPEND`.
 
-**Cost.** A new writer that overwrites or truncates without a lock waits, now also after a DS fault or a drain. A refused write-back gives `EIO` to the call that flushed it.
+**Cost.** A writer that overwrites or truncates without a lock waits, now also after a DS fault or a drain. A refused write-back gives `EIO` to the call that flushed it.
 
-**What no server can order.** Two hosts that both have the file open for writing, without a lock of it, send no request that orders one's write after the other's kill, except for the release of a lock file in a recovery.
-Delaying all their writes after each recall made `linux/fallocate-beside-linux-writer-blocks-file` take 80 s.
+**A wrong guess.** The first version covered only later opens and locks, as if nothing else could be ordered after the kill. A scheduler can, so the guard now covers open descriptors too.
+Two hosts with recurring refreshes would then block each other forever, so a wait ends after 2 minutes, and the refusal takes over.
+
+The guard also covers stores to a mapping outside a file's locks. Delaying its locks instead would stop each database that a host has open, for as long as it refreshes another file.

@@ -45,8 +45,7 @@ In `linux/exit-during-size-refresh-keeps-stores`, another host then read the old
 | `mdsthreshold` for each `O_RDWR` open, which Linux checks before that wait | Not built. It needs no wait, but sends the data of HDF5, SQLite and Go's `os.Create` through the MDS. |
 | **Delay only the calls that can be ordered after the exit** | Chosen. Its cost is a [wait](../docs/linux-client.md#the-size-after-a-lock) without a fault, which lasts while the refreshes continue. |
 
-That wait is not durable; a reclaim delays other hosts' changes instead. It does not cover stores without a lock to a file that is otherwise used with locks or by several writers,
-or an exiting thread that is preempted between its flush and its LOCKU for the rest of the refresh.
+That wait is not durable; a reclaim delays other hosts' changes instead.
 
 **A wrong guess.** The first version took a LOCKU for such an exit only if it arrived before the refreshed lock was granted. The script then failed 1 of 10 runs, probably because the
 repeated LOCK overtook it. A queued request has its session slot before that LOCK is sent, so the first request on each slot up to the LOCK's `sa_highest_slotid` now counts too.

@@ -131,7 +131,8 @@ func (m *Manager) CheckExclusion(file object.FileID) error {
 	if hasAbandonedAppend {
 		entry.File.RemoveTornAppend()
 	}
-	if !isWriterLost && !hasAbandonedAppend && !entry.File.HasUndecidedWrites {
+	hidesRanges := entry.File.Intent.SavesWithoutCommit && hasUnguardedGrant(entry)
+	if !isWriterLost && !hasAbandonedAppend && !entry.File.HasUndecidedWrites && !hidesRanges {
 		m.Files.Unlock(entry)
 		return nil
 	}

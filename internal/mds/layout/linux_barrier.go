@@ -134,8 +134,10 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	}
 	// A grant or a change of the attributes reveals the whole size.
 	isBehindHoles := func() bool { return waiter != recovery.ServerWriter && entry.HiddenTail.HasHoles() }
+	// A change of the attributes need not wait for the guard that its own recall causes.
+	awaitsGuards := waiter != recovery.AttributeWaiter || barrier.IsBehindGuard(client)
 	isBlocked := func() bool {
-		isBehindOthers := barrier.IsBlockingChanges(client, entry.File.Intent.Client) || m.isBehindGuard(entry, client, waiter)
+		isBehindOthers := barrier.IsBlockingChanges(client, entry.File.Intent.Client) || awaitsGuards && m.isBehindGuard(entry, client, waiter)
 		return isBehindOthers && !isContinuing() || isBehindOwnMark() || isBehindHoles()
 	}
 	if waiter != recovery.ServerWriter {

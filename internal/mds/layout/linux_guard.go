@@ -20,7 +20,32 @@ func (*overlapError) Error() string { return "the write overlaps another client'
 
 // GuardFile implements openstate.DataObserver.
 func (m *Manager) GuardFile(file object.FileID, host, successor clientstate.Key, mustWait bool, deadline time.Time) {
-	m.notifyFile(file, func(entry *filestate.Entry) { m.marks.GuardFile(entry, host, successor, mustWait, deadline) })
+	m.notifyFile(file, func(entry *filestate.Entry) {
+		m.marks.GuardFile(entry, host, successor, mustWait, deadline)
+		if hasUnguardedGrant(entry) {
+			m.StartTask(entry, func() { m.endUnguardedGrant(entry) })
+		}
+	})
+}
+
+// hasUnguardedGrant reports whether the holder of the write grant can change the file without the knowledge of a guard.
+func hasUnguardedGrant(entry *filestate.Entry) bool {
+	intent := entry.File.Intent
+	layout := entry.Layouts[intent.Client]
+	return layout != nil && layout.HasWrite && (entry.Barrier.IsBehindGuard(intent.Client) || intent.SavesWithoutCommit && entry.Barrier.NeedsWriteRanges(intent.Client))
+}
+
+func (m *Manager) endUnguardedGrant(entry *filestate.Entry) {
+	entry.ChangeCount++
+	for isRunning := true; isRunning && hasUnguardedGrant(entry); isRunning = m.SleepUnlocked(entry, flushPollInterval) {
+		if intent := entry.File.Intent; intent.SavesWithoutCommit {
+			m.recordContention(entry)
+			m.deferRecall(entry)
+		} else {
+			m.startRecall(entry, intent.Client, entry.Layouts[intent.Client])
+		}
+	}
+	entry.ChangeCount--
 }
 
 // RecordLockGrant implements openstate.DataObserver.
@@ -37,9 +62,8 @@ func (m *Manager) RecordLockGrant(client clientstate.Key, file object.FileID, is
 }
 
 // mayHideKilledWrite reports whether a process of client can have been killed in a write that waited for the current LAYOUTRETURN.
-// A client whose change has caused the recall already writes beside that process, so nothing orders it after the kill.
 func (m *Manager) mayHideKilledWrite(entry *filestate.Entry, client clientstate.Key) bool {
-	return entry.Barrier.Marks[client] != nil && m.marks.HasSyncMounts(client) && entry.ChangeCount == 0 && time.Since(entry.ContentionTime) > holdTimeout
+	return entry.Barrier.Marks[client] != nil && m.marks.HasSyncMounts(client)
 }
 
 // isBehindGuard reports whether a change by client must wait. The truncate of an empty file need not, because that is how a shell opens a lock file.

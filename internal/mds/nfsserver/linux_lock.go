@@ -128,7 +128,7 @@ func (c *compound) protectKilledWrites(client clientstate.Key) {
 
 // ProtectKilledWrite follows the return of a layout of file, for which a write of client may have waited.
 func (s *Server) ProtectKilledWrite(client clientstate.Key, file object.FileID) {
-	s.opens.GuardAfterReturn(client, file, time.Now().Add(flushbarrier.WriteBackTimeout))
+	s.opens.GuardWriteOnlyFile(client, file, time.Now().Add(flushbarrier.WriteBackTimeout))
 }
 
 // examineUnlock precedes a LOCKU. An exit releases its locks with one for the whole file, even if it has skipped its flush.
@@ -149,7 +149,7 @@ func (c *compound) examineUnlock(file object.FileID, stateID nfs4.StateID, byteR
 			case c.mayKeepDirtyPages(c.client, guarded):
 				c.layouts.RecordReconnect(c.client, guarded)
 			default:
-				c.opens.GuardOtherWriters(c.client, guarded, time.Now().Add(flushbarrier.WriteBackTimeout))
+				c.opens.GuardWriteOnlyFile(c.client, guarded, time.Now().Add(flushbarrier.WriteBackTimeout))
 			}
 		}
 	}

@@ -181,10 +181,10 @@ func TestSizeRefreshDelaysOnlyFilesThatAnExitCanLeaveDirty(t *testing.T) {
 	}
 	require.Equal(t, nfs4.ErrDelay, log.writer.getOpenStatus(mapped.file, nfs4.ClaimFH, nfs4.ShareAccessWrite, 0))
 	require.Equal(t, nfs4.OK, log.writer.getOpenStatus(writeOnly.file, nfs4.ClaimFH, nfs4.ShareAccessWrite, 0), "a guard delays its overwrites instead")
-	for _, clean := range []*linuxDescriptor{log.linux, writeOnly, unlockedAfter} {
+	for _, clean := range []*linuxDescriptor{log.linux, writeOnly} {
 		require.Equal(t, nfs4.OK, getOpenStatus(clean))
 	}
-	for _, dirty := range []*linuxDescriptor{mapped, unlockedDuring} {
+	for _, dirty := range []*linuxDescriptor{mapped, unlockedDuring, unlockedAfter} {
 		require.Equal(t, nfs4.ErrDelay, getOpenStatus(dirty))
 		dirty.closeFile(dirty.testOpen)
 		require.Equal(t, nfs4.OK, getOpenStatus(dirty))

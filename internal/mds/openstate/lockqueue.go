@@ -77,6 +77,9 @@ func (t *Table) admitLock(f *file, request LockRequest, owner string) error {
 		err = f.checkQueue(position, waiter)
 	}
 	if err == nil && !request.IsReclaim {
+		if request.Lock.IsExclusive {
+			t.guardSuccessor(f, request.Client, false)
+		}
 		err = t.observer.CheckExclusion(f.id)
 	}
 	if err == nil && !request.IsReclaim && f.isLockDelayed(request.Client, request.Lock) {

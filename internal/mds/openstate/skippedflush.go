@@ -21,8 +21,10 @@ import (
 type DelayScope int
 
 const (
+	// delayOverwrites leaves even a file that may be mapped to a guard.
+	delayOverwrites DelayScope = iota + 1
 	// DelayNewWriters delays an open for writing and a truncate by name.
-	DelayNewWriters DelayScope = iota + 1
+	DelayNewWriters
 	// DelayReaders also delays every other open and lock, for as long as the host may have the file mapped.
 	DelayReaders
 	// DelayAll is DelayReaders for a host that may lack sync, whose pages can be dirty without a mapping.
@@ -33,6 +35,12 @@ const (
 type skippedFlush struct {
 	scope    DelayScope
 	deadline time.Time
+}
+
+// skippedFlushes is the latest skippedFlush of a host on a file, with the highest scope that lasts until scopeDeadline.
+type skippedFlushes struct {
+	skippedFlush
+	scopeDeadline time.Time
 }
 
 // ListFilesWithoutLocks returns the files that client may write under a layout, unless locks order their use.
@@ -46,23 +54,21 @@ func (t *Table) ListFilesWithoutLocks(client clientstate.Key) []object.FileID {
 	})
 }
 
-// DelayAccessAfterRecovery delays other clients until deadline on each of ListFilesWithoutLocks.
+// DelayAccessAfterRecovery delays other clients until deadline on each file that client has open for writing.
 // A file that client may have mapped gets mappedScope, and any other DelayNewWriters.
 func (t *Table) DelayAccessAfterRecovery(client clientstate.Key, mappedScope DelayScope, deadline time.Time) {
-	for _, id := range t.ListFilesWithoutLocks(client) {
-		t.visitHolder(client, id, func(f *file, h *holder) {
-			scope := DelayNewWriters
-			if h.isMappable() {
-				scope = mappedScope
-			}
-			t.delayAccess(f, client, skippedFlush{scope, deadline})
-		})
-	}
-	// The LOCKU of a killed process can be late. Only a guard, which delays no lock, can cover that.
 	for _, id := range t.ListWriteOpens(client) {
 		t.visitHolder(client, id, func(f *file, h *holder) {
-			if h.countedLocks > 0 && !h.isMappable() {
-				t.delayAccess(f, client, skippedFlush{DelayNewWriters, deadline})
+			switch {
+			case !h.isMappable():
+				t.guardOtherWriters(f, h, skippedFlush{DelayNewWriters, deadline})
+			case mappedScope >= DelayReaders && h.usesLocks && !slices.ContainsFunc(h.lockOwners, (*lockOwner).hasExclusiveLock):
+				// A store outside the file's locks is unsaved, and a wait would stop every database that the host has open.
+				t.guardOtherWriters(f, h, skippedFlush{delayOverwrites, deadline})
+			case mappedScope >= DelayReaders:
+				t.guardOtherWriters(f, h, skippedFlush{mappedScope, deadline})
+			case !h.usesLocks && !f.hasOtherWriter(h): // The caller delays the changes of every such file.
+				t.delayAccess(f, client, skippedFlush{mappedScope, deadline})
 			}
 		})
 	}
@@ -73,12 +79,16 @@ func (t *Table) DelayAccessAfterRecovery(client clientstate.Key, mappedScope Del
 func (t *Table) DelayAccessAfterUnlock(client clientstate.Key, id object.FileID, stateID nfs4.StateID, scope DelayScope, deadline time.Time) (isExclusive bool) {
 	t.visitHolder(client, id, func(f *file, _ *holder) {
 		_, owner, _ := f.findLockOwner(client, stateID)
-		isExclusive = owner != nil && slices.ContainsFunc(owner.locks, func(lock rangelock.Lock) bool { return lock.IsExclusive })
+		isExclusive = owner != nil && owner.hasExclusiveLock()
 		if isExclusive {
 			t.delayAccess(f, client, skippedFlush{scope, deadline})
 		}
 	})
 	return isExclusive
+}
+
+func (o *lockOwner) hasExclusiveLock() bool {
+	return slices.ContainsFunc(o.locks, func(lock rangelock.Lock) bool { return lock.IsExclusive })
 }
 
 func (t *Table) isEmpty(f *file) bool {
@@ -94,44 +104,54 @@ func (t *Table) delayAccess(f *file, client clientstate.Key, flush skippedFlush)
 		return // Nobody writes the file, which serves only as a lock.
 	}
 	if f.skippedFlushes == nil {
-		f.skippedFlushes = map[clientstate.Key]skippedFlush{}
+		f.skippedFlushes = map[clientstate.Key]skippedFlushes{}
 	}
-	flush.scope = max(flush.scope, f.skippedFlushes[client].scope)
-	f.skippedFlushes[client] = flush
+	f.removeEndedFlushes()
+	flushes := f.skippedFlushes[client]
+	if flush.scope > delayOverwrites {
+		flushes.scopeDeadline = flush.deadline
+	}
+	flushes.scope, flushes.deadline = max(flushes.scope, flush.scope), flush.deadline
+	f.skippedFlushes[client] = flushes
 }
 
-// GuardAfterReturn is DelayAccessAfterRecovery for the return of a layout of one file. A mark covers a file that may be mapped.
-func (t *Table) GuardAfterReturn(client clientstate.Key, id object.FileID, deadline time.Time) {
+// GuardWriteOnlyFile is DelayAccessAfterRecovery for one file, unless client may have mapped it.
+func (t *Table) GuardWriteOnlyFile(client clientstate.Key, id object.FileID, deadline time.Time) {
 	t.visitHolder(client, id, func(f *file, h *holder) {
 		if !h.isMappable() {
-			t.delayAccess(f, client, skippedFlush{DelayNewWriters, deadline})
+			t.guardOtherWriters(f, h, skippedFlush{DelayNewWriters, deadline})
 		}
 	})
 }
 
-// GuardOtherWriters is DelayAccessAfterUnlock for a file without a mapping, whose use the lock of another file may order.
-func (t *Table) GuardOtherWriters(client clientstate.Key, id object.FileID, deadline time.Time) {
-	t.visitHolder(client, id, func(f *file, h *holder) {
-		t.delayAccess(f, client, skippedFlush{DelayNewWriters, deadline})
-		for _, other := range f.holderByClient {
-			if other != h && other.getAccess()&ShareWrite != 0 {
-				mustWait := slices.ContainsFunc(other.opens, func(o *open) bool { return o.access&ShareWrite != 0 && !o.isAppender })
-				t.observer.GuardFile(id, client, other.client, mustWait, deadline)
-			}
+// guardOtherWriters is delayAccess, and also covers the clients that have the file open for writing already.
+func (t *Table) guardOtherWriters(f *file, h *holder, flush skippedFlush) {
+	if t.delayAccess(f, h.client, flush); !f.skippedFlushes[h.client].deadline.Equal(flush.deadline) {
+		return
+	}
+	for _, other := range f.holderByClient {
+		if other != h && other.hasWriteOpen() {
+			isOverwriter := slices.ContainsFunc(other.opens, func(o *open) bool { return o.access&ShareWrite != 0 && !o.isAppender })
+			t.observer.GuardFile(f.id, h.client, other.client, isOverwriter && other.countedLocks == 0, flush.deadline)
 		}
-	})
+	}
 }
 
 func (f *file) removeEndedFlushes() {
-	maps.DeleteFunc(f.skippedFlushes, func(writer clientstate.Key, flush skippedFlush) bool {
-		h := f.holderByClient[writer]
-		return h == nil || h.getAccess()&ShareWrite == 0 || time.Now().After(flush.deadline)
-	})
+	for writer, flushes := range f.skippedFlushes {
+		if h := f.holderByClient[writer]; h == nil || !h.hasWriteOpen() || time.Now().After(flushes.deadline) {
+			delete(f.skippedFlushes, writer)
+		} else if time.Now().After(flushes.scopeDeadline) {
+			flushes.scope = delayOverwrites
+			f.skippedFlushes[writer] = flushes
+		}
+	}
 }
 
 // mayHaveConfirmedPages reports whether the skipped flush of writer can concern more than a killed write.
 func (f *file) mayHaveConfirmedPages(writer clientstate.Key) bool {
-	return f.skippedFlushes[writer].scope == DelayAll || f.holderByClient[writer].isMappable()
+	scope := f.skippedFlushes[writer].scope
+	return scope == DelayAll || scope > delayOverwrites && f.holderByClient[writer].isMappable()
 }
 
 // isWaitingForLock reports whether client will flush the file after a grant, but not before it, which a guard could not refuse.
@@ -180,7 +200,7 @@ func (f *file) isRequestDelayed(request OpenRequest) bool {
 		if f.deadlineByCall == nil {
 			f.deadlineByCall = map[delayedCall]time.Time{}
 		}
-		latest := slices.MaxFunc(slices.Collect(maps.Values(f.skippedFlushes)), func(a, b skippedFlush) int { return a.deadline.Compare(b.deadline) })
+		latest := slices.MaxFunc(slices.Collect(maps.Values(f.skippedFlushes)), func(a, b skippedFlushes) int { return a.deadline.Compare(b.deadline) })
 		f.deadlineByCall[call] = latest.deadline
 	}
 	return time.Now().Before(f.deadlineByCall[call])
@@ -209,9 +229,6 @@ func (t *Table) guardSuccessor(f *file, successor clientstate.Key, mustWait bool
 
 func (t *Table) recordLockGrant(f *file, client clientstate.Key, isExclusive bool) {
 	delete(f.skippedFlushes, client) // Linux flushes the file after each grant.
-	if isExclusive {
-		t.guardSuccessor(f, client, false)
-	}
 	t.observer.RecordLockGrant(client, f.id, isExclusive)
 }
 

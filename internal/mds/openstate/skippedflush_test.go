@@ -10,6 +10,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
 func (fakeEnvironment) HasUnfinishedWrites(object.FileID) bool { return true }
@@ -31,4 +32,19 @@ func TestOpenWaitsOnlyForEarlierRecoveriesIfItsOwnerIsUnique(t *testing.T) {
 		require.ErrorIs(t, checkOpen("late", true), nfs4.ErrDelay)
 		require.ErrorIs(t, checkOpen("shared", false), nfs4.ErrDelay)
 	})
+}
+
+func TestRecoveryDelaysUseOfMappableFileOnlyIfItsHostHoldsALock(t *testing.T) {
+	for isHeld, expected := range map[bool]error{false: nil, true: nfs4.ErrDelay} {
+		table := loadTable(t, metastoretest.NewLeader(t), fakeEnvironment{})
+		stateID, err := lockBytes(table, holderKey, 0, 9, false)
+		require.NoError(t, err)
+		if !isHeld {
+			_, err = table.Unlock(holderKey, testFile, stateID, rangelock.Range{Last: 9})
+			require.NoError(t, err)
+		}
+		table.DelayAccessAfterRecovery(holderKey, DelayReaders, time.Now().Add(time.Hour))
+		_, err = lockBytes(table, contenderKey, 20, 29, false)
+		require.Equal(t, expected, err)
+	}
 }

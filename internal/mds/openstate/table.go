@@ -125,7 +125,7 @@ type file struct {
 	// writerGeneration counts the opens that have gained write access, and the changes of the size without an open.
 	writerGeneration uint64
 	reservations     []*lockReservation
-	skippedFlushes   map[clientstate.Key]skippedFlush
+	skippedFlushes   map[clientstate.Key]skippedFlushes
 	deadlineByCall   map[delayedCall]time.Time
 	expiredLocks     map[clientstate.Identity][]rangelock.Lock
 }

@@ -24,6 +24,25 @@ type Guard struct {
 	Waiters []clientstate.Key
 	// Deadline is the time by which the host has started its write-back. It is not durable.
 	Deadline time.Time
+	// waitStartTimes has the time at which each client first became a waiter. It is not durable.
+	waitStartTimes map[clientstate.Key]time.Time
+}
+
+// maxGuardWait ends the wait for a guard that further recoveries keep extending. The guard then protects that client's changes as it does appends.
+const maxGuardWait = WriteBackTimeout + writeBackPeriod
+
+// AddWaiter adds client to Waiters, or removes it once it has waited for maxGuardWait.
+func (g *Guard) AddWaiter(now time.Time, client clientstate.Key) {
+	if g.waitStartTimes == nil {
+		g.waitStartTimes = map[clientstate.Key]time.Time{}
+	}
+	if g.waitStartTimes[client].IsZero() {
+		g.waitStartTimes[client] = now
+	}
+	g.Waiters = slices.DeleteFunc(g.Waiters, func(waiter clientstate.Key) bool { return waiter == client })
+	if now.Sub(g.waitStartTimes[client]) < maxGuardWait {
+		g.Waiters = append(g.Waiters, client)
+	}
 }
 
 // CodeXDR implements xdr.Value.

@@ -20,13 +20,10 @@ func (t *Tracker) GuardFile(entry *filestate.Entry, host, successor clientstate.
 	if deadline.After(guard.Deadline) {
 		guard.Deadline = deadline
 	}
-	if mustWait && !slices.Contains(guard.Waiters, successor) {
-		guard.Waiters = append(guard.Waiters, successor)
+	if mustWait {
+		guard.AddWaiter(time.Now(), successor)
 	}
 	t.Records.StoreGuard(entry.File.ID, host, guard)
-	if !mustWait && entry.File.IsHeldBy(successor) && entry.File.Intent.SavesWithoutCommit {
-		t.RecordChange(entry, successor, 0, object.MaxLength) // Its layout reveals no ranges.
-	}
 }
 
 func (t *Tracker) restoreGuard(file object.FileID, host clientstate.Key, guard *flushbarrier.Guard) error {
@@ -91,7 +88,8 @@ func (t *Tracker) AdmitWriter(entry *filestate.Entry, client clientstate.Key) {
 // RecordChange precedes the save of a change by client of the bytes from startOffset up to endOffset.
 func (t *Tracker) RecordChange(entry *filestate.Entry, client clientstate.Key, startOffset, endOffset uint64) {
 	for host, guard := range entry.Barrier.Guards {
-		if host != client && startOffset < endOffset {
+		// The change of a waiter began before the guard, and so before the end of the killed write.
+		if host != client && startOffset < endOffset && !slices.Contains(guard.Waiters, client) {
 			guard.Changed = guard.Changed.AddRange(object.Range{Offset: startOffset, Length: endOffset - startOffset}).GetSuperset()
 			t.Records.StoreGuard(entry.File.ID, host, guard)
 		}
