@@ -40,3 +40,30 @@ in the batch of that change. A reader takes the live record if it is older than 
 - "A file whose writer finishes during the creation needs no clone." It would have the old size with newer overwrites, which no crash can produce.
   The creation therefore also clones each file that has had a commit since the instant.
 - The first listing ended a page between two history records of one cookie, and dropped an entry. The comparison with the live tree of each snapshot's time found it in its first run.
+- "More parallel clones shorten the creation." With 25,000 open files, 1,024 at once took as long as 128, and only filled the queues of the writers.
+- The first test of a reader under an old layout passed without the data server's check, because the Go client also asks the MDS when a reply names a newer write.
+  A copy or a truncate names no write, so the check stays, and has a test of its own.
+- The first wait for a clone ran before a request had joined the file's waiters, so requests would have lost their order. It now waits among them.
+
+## Restore and replicate
+
+`restore` runs on the MDS. A client would need an unsquashed root, and could be led out of the tree by a symbolic link.
+
+`replicate` keeps its state in the names of the source's snapshots, because a marker file would make the destination unequal, and not every file system has xattrs.
+Resuming with the interrupted snapshot was rejected: one unreadable file in it would block the replica forever. A run applies the differences from every state that the destination may have.
+
+## Measurements
+
+One machine with 32 cores, whose load from other work was 30 to 170. tmpfs stood in for the disks in the rows that say so.
+
+| Case | Result |
+|---|---|
+| `create`, 1 million closed files | 24, 24 and 26 ms |
+| `diff` and `restore` after 99 changes among them | 26 to 51 ms; 84 ms |
+| `replicate` after 100 changes among 100,000 files, tmpfs | 0.21 to 0.26 s. The first run took 41 s and 400 MB. |
+| 25,000 open files, 5,000 saved writes/s of 4 KiB with one commit each, tmpfs: longest stall without a snapshot | 71 and 142 ms |
+| The same with three snapshots, 1,024 parallel clones | Stalls of 624, 667 and 2,193 ms; `create` took 1.1 to 3.6 s |
+| The same with 128 parallel clones | Stalls of 61 and 87 ms; `create` took 1.1 to 1.6 s. No error and no repair. |
+| Closed loop, 2,000 open files, tmpfs: saved writes/s with no snapshot, and with 24 earlier ones and one during the run | 10,375, 16,988 and 13,874; 12,068, 12,234 and 15,193. The noise exceeds any difference. |
+| The same with 24 snapshots taken without a pause during the 12 s | 21%, 18% and 47% below the preceding run without any |
+| 100 snapshots of a 1 GiB file, each followed by a 4 KiB overwrite, tmpfs | 74 KiB each on each mirror. A read took 1.05 to 1.27 s before, 1.05 to 1.14 s after, and 1.00 to 1.13 s in a snapshot. |
