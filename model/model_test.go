@@ -63,6 +63,11 @@ func TestRemovingAnyPreconditionYieldsCounterexample(t *testing.T) {
 		"WITHOUT_INTENT_RELEASE", "WITHOUT_GRANT_GATE", "WITHOUT_EPOCH_CHECK")
 }
 
+func TestCloneIsFixedAndHasSavedWrites(t *testing.T) {
+	requireNoCounterexample(t, "repair_order.pml", "WITH_CLONE")
+	requireCounterexamples(t, "repair_order.pml", "WITHOUT_CLONE_COMPARISON", "WITHOUT_CLONE_WAIT")
+}
+
 func TestWitnessQuorumsHoldInAllStates(t *testing.T) {
 	for _, macro := range []string{"ONE_OLD", "ALL_OLD", "THREE_WITNESSES"} {
 		t.Run(macro, func(t *testing.T) { requireNoCounterexample(t, "witness_quorum.pml", macro) })

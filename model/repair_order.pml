@@ -115,6 +115,38 @@ stop:		atomic { copy_epoch = 0; block = 0 }
 	od
 }
 
+#if defined(WITH_CLONE) || defined(WITHOUT_CLONE_COMPARISON) || defined(WITHOUT_CLONE_WAIT)
+/*
+ * One clone at any time, without a fence (internal/mds/recovery/clone.go). Its repair is one step,
+ * because the clone has no writer. Afterwards either data server is lost, and the content must not change.
+ */
+active proctype cloner() {
+	byte saved_before;
+	byte clone[2];
+	bool is_complete[2];
+	bit first;
+	atomic { saved_before = saved; if :: first = SOURCE :: first = TARGET fi; clone[first] = data[first] };
+	atomic {
+		clone[1 - first] = data[1 - first];
+		is_complete[SOURCE] = true;
+#ifdef WITHOUT_CLONE_COMPARISON
+		is_complete[TARGET] = true;
+#else
+		is_complete[TARGET] = (clone[TARGET] == clone[SOURCE]);
+#endif
+#ifndef WITHOUT_CLONE_WAIT
+		if
+		:: !is_complete[TARGET] -> clone[TARGET] = clone[SOURCE]; is_complete[TARGET] = true
+		:: else
+		fi;
+#endif
+		assert(clone[SOURCE] >= saved_before);
+		assert(is_complete[TARGET] && clone[TARGET] == clone[SOURCE]);
+		saved_before = 0; clone[SOURCE] = 0; clone[TARGET] = 0; first = 0
+	}
+}
+#endif
+
 active proctype metadata_server() {
 	do
 	:: atomic {

@@ -40,6 +40,8 @@ type Config struct {
 	SharesFailureDomains bool
 	// HasUnrecordedRuns makes half of all runs acknowledge Linux flushes without the metadata server, and lets the operator accept such mirrors.
 	HasUnrecordedRuns bool
+	// HasClones also clones the file, several times a second.
+	HasClones bool
 	// Trace, if not nil, receives one line for each step.
 	Trace io.Writer
 }
@@ -108,6 +110,9 @@ func Run(config Config, coverage Coverage) (violation *Violation) {
 		}
 	}()
 	w.startCluster()
+	if w.HasClones {
+		w.scheduleClones()
+	}
 	w.runFaultPhase()
 	w.runLivenessPhase()
 	return nil

@@ -21,6 +21,7 @@ var (
 	isolates      = flag.Bool("isolate", false, "whether TestReplaySeed replays a schedule of TestRevokedWritersKeepInvariants")
 	losesSource   = flag.Bool("lose-source", false, "whether it replays one of TestHostsKeepInvariantsWhenSourceOfTailFails")
 	sharesDomains = flag.Bool("share-domains", false, "whether it replays one of TestSharedFailureDomainsKeepInvariants")
+	hasClones     = flag.Bool("clone", false, "whether it replays one of TestClonesKeepInvariants")
 	workload      = flag.Int("workload", 0, "Workload of TestReplaySeed")
 	crashSync     = flag.Int("crash-sync", 0, "sync of the log at which TestReplaySeed crashes the metadata server")
 )
@@ -59,8 +60,8 @@ func runSchedules(t *testing.T, count uint64, getConfig func(index uint64) Confi
 				if violation := Run(config, coverage); violation != nil {
 					mutex.Lock()
 					if failureCounts[violation.Invariant]++; failureCounts[violation.Invariant] <= maxReportCount {
-						t.Errorf("-run ReplaySeed -seed %d -workload %d -crash-sync %d -isolate=%t -lose-source=%t -share-domains=%t: %v",
-							config.Seed, config.Workload, config.CrashSyncNumber, config.IsolatesRevokedWriter, config.LosesSourceOfTail, config.SharesFailureDomains, violation)
+						t.Errorf("-run ReplaySeed -seed %d -workload %d -crash-sync %d -isolate=%t -lose-source=%t -share-domains=%t -clone=%t: %v",
+							config.Seed, config.Workload, config.CrashSyncNumber, config.IsolatesRevokedWriter, config.LosesSourceOfTail, config.SharesFailureDomains, config.HasClones, violation)
 					}
 					mutex.Unlock()
 				}
@@ -100,6 +101,16 @@ func TestRevokedWritersKeepInvariants(t *testing.T) {
 		return Config{Seed: *firstSeed + index, IsolatesRevokedWriter: true}
 	})
 	for _, name := range []string{"late writes of revoked writers", "undone writes of revoked writers", "writes undone by position", "reads refused after a lease", "blocked by revoked writes"} {
+		t.Logf("%12d %s", coverage[name], name)
+		require.Positive(t, coverage[name], name)
+	}
+}
+
+func TestClonesKeepInvariants(t *testing.T) {
+	coverage := runSchedules(t, *scheduleCount/4, func(index uint64) Config {
+		return Config{Seed: *firstSeed + index, HasClones: true, IsolatesRevokedWriter: index%4 == 0}
+	})
+	for _, name := range []string{"checked clones", "clones with differing objects", "failed clones", "postponed clones"} {
 		t.Logf("%12d %s", coverage[name], name)
 		require.Positive(t, coverage[name], name)
 	}
@@ -169,7 +180,7 @@ func TestReplaySeed(t *testing.T) {
 	if *replaySeed == 0 {
 		t.Skip("needs -seed")
 	}
-	if violation := Run(Config{Seed: *replaySeed, Workload: Workload(*workload), CrashSyncNumber: *crashSync, IsolatesRevokedWriter: *isolates, LosesSourceOfTail: *losesSource, SharesFailureDomains: *sharesDomains, Trace: os.Stdout}, Coverage{}); violation != nil {
+	if violation := Run(Config{Seed: *replaySeed, Workload: Workload(*workload), CrashSyncNumber: *crashSync, IsolatesRevokedWriter: *isolates, LosesSourceOfTail: *losesSource, SharesFailureDomains: *sharesDomains, HasClones: *hasClones, Trace: os.Stdout}, Coverage{}); violation != nil {
 		t.Fatal(violation)
 	}
 }

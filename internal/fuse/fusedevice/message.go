@@ -11,34 +11,36 @@ import (
 
 // Opcodes of linux/fuse.h, which go-fuse does not export.
 const (
-	opLookup      = 1
-	opForget      = 2
-	opGetAttr     = 3
-	opSetAttr     = 4
-	opSymlink     = 6
-	opMknod       = 8
-	opMkdir       = 9
-	opUnlink      = 10
-	opRmdir       = 11
-	opRename      = 12
-	opLink        = 13
-	opOpen        = 14
-	opRead        = 15
-	opWrite       = 16
-	opRelease     = 18
-	opGetXattr    = 22
-	opListXattr   = 23
-	opFlush       = 25
-	opOpenDir     = 27
-	opReadDir     = 28
-	opReleaseDir  = 29
-	opCreate      = 35
-	opIoctl       = 39
-	opNotifyReply = 41
-	opBatchForget = 42
-	opFallocate   = 43
-	opRename2     = 45
-	opSyncFS      = 50
+	opLookup          = 1
+	opForget          = 2
+	opGetAttr         = 3
+	opSetAttr         = 4
+	opSymlink         = 6
+	opMknod           = 8
+	opMkdir           = 9
+	opUnlink          = 10
+	opRmdir           = 11
+	opRename          = 12
+	opLink            = 13
+	opOpen            = 14
+	opRead            = 15
+	opWrite           = 16
+	opRelease         = 18
+	opGetXattr        = 22
+	opListXattr       = 23
+	opFlush           = 25
+	opOpenDir         = 27
+	opReadDir         = 28
+	opReleaseDir      = 29
+	opCreate          = 35
+	opIoctl           = 39
+	opNotifyReply     = 41
+	opBatchForget     = 42
+	opFallocate       = 43
+	opRename2         = 45
+	opCopyFileRange   = 47
+	opSyncFS          = 50
+	opCopyFileRange64 = 53
 )
 
 // Sizes in bytes.
@@ -85,7 +87,7 @@ func (r request) isWriteBack() bool {
 // isChange reports whether other hosts can see an effect of the request.
 func (r request) isChange() bool {
 	switch r.getOpcode() {
-	case opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opRename2, opLink, opWrite, opCreate, opFallocate:
+	case opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opRename2, opLink, opWrite, opCreate, opFallocate, opCopyFileRange, opCopyFileRange64:
 		return true
 	default:
 		return false
@@ -97,6 +99,8 @@ func (r request) hasStaleNode() bool {
 	if opcode := r.getOpcode(); opcode == opLink || opcode == opRename || opcode == opRename2 {
 		// Their arguments begin with a second node.
 		nodeID = max(nodeID, binary.NativeEndian.Uint64(r[unsafe.Sizeof(fuse.InHeader{}):]))
+	} else if opcode == opCopyFileRange || opcode == opCopyFileRange64 {
+		nodeID = max(nodeID, binary.NativeEndian.Uint64(r[unsafe.Offsetof(fuse.CopyFileRangeIn{}.NodeIdOut):]))
 	}
 	return nodeID >= FirstStaleNodeID && !slices.Contains([]uint32{opForget, opGetAttr, opGetXattr}, r.getOpcode())
 }

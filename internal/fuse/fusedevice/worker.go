@@ -155,7 +155,7 @@ func (w *worker) buildReply(current request, body []byte) (size int) {
 		var header fuse.InHeader
 		_, _ = binary.Decode(current, binary.NativeEndian, &header) // Every request has a header.
 		status = w.syncer.SyncFS(&header)
-	} else if size, status = w.protocol.HandleRequest([][]byte{current}, [][]byte{w.replyHeader[:], body}); status.Ok() {
+	} else if size, status = w.dispatchRequest(current, body); status.Ok() {
 		return size
 	}
 	size, _ = binary.Encode(w.replyHeader[:], binary.NativeEndian,

@@ -14,12 +14,19 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 	if in.Mode != 0 {
 		return fuse.Status(unix.EOPNOTSUPP)
 	}
-	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
-	defer end()
 	open := getOpen[openFile](fs, in.Fh)
+	return fs.extendFile(interrupted, &in.InHeader, open, in.Offset+in.Length, func(ctx context.Context) error {
+		return open.file.Allocate(ctx, int64(in.Offset), int64(in.Length))
+	})
+}
+
+// extendFile serves a request that calls extend, and after whose reply the kernel raises its size to size.
+func (fs *fileSystem) extendFile(interrupted <-chan struct{}, header *fuse.InHeader, open *openFile, size uint64, extend func(context.Context) error) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, header)
+	defer end()
 	open.node.beginHold(resizingHolder)
 	defer fs.endHold(open.node)
-	if err := open.allocateRange(ctx, in.Offset, in.Length); err != nil {
+	if err := open.runExtension(ctx, extend); err != nil {
 		return fs.toStatus(err)
 	}
 	open.hasAllocated.Store(true)
@@ -29,18 +36,18 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 		return fs.toStatus(err)
 	}
 	// recordRaise relies on the caller's hold of the inode's lock, so it must not outlive the request.
-	raise := fs.newReplyRaise(&in.InHeader, in.Offset+in.Length)
+	raise := fs.newReplyRaise(header, size)
 	return fs.toStatus(fs.recordRaise(open.node, raise, raise.size, true))
 }
 
-// allocateRange holds node.writeLock, so that a short READ waits for it instead of failing.
-func (f *openFile) allocateRange(ctx context.Context, offset, length uint64) error {
+// runExtension holds node.writeLock, so that a short READ waits for it instead of failing.
+func (f *openFile) runExtension(ctx context.Context, extend func(context.Context) error) error {
 	if err := f.node.lockWrites(ctx); err != nil {
 		return err
 	}
 	defer f.node.unlockWrites()
 	defer f.node.writeCount.Add(1)
-	return f.file.Allocate(ctx, int64(offset), int64(length))
+	return extend(ctx)
 }
 
 // Lseek serves SEEK_DATA and SEEK_HOLE. The kernel handles the other values of whence.
