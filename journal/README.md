@@ -162,6 +162,8 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 
 - [Data server storage engine](object-store.md)
 - [Cleaning and defragmenting the store](store-cleaning.md)
+- [Shared blocks and file clones](shared-blocks.md)
+- [A hybrid store for hard disks](hybrid-store.md)
 - [Rebuilding a data server's index](index-rebuild.md)
 - [A full store and a full disk](full-disk.md)
 - [Latency and capacity of the nightly run on one machine](sync-interval.md)

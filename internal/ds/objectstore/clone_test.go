@@ -168,6 +168,18 @@ func TestCloneTakesSpaceOnlyForChangedBlocks(t *testing.T) {
 	requireContent(t, store, objectA, 0, patched)
 }
 
+func TestScrubReadsASharedPageOnce(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	writeStable(t, store, objectA, 0, generateData(1, pageBytes))
+	cloneObject(t, store, objectA, objectB, noTruncate)
+	for range 2 {
+		_, bytesRead, err := store.Scrub(ScrubCursor{}, 10*pageBytes)
+		require.NoError(t, err)
+		require.EqualValues(t, pageBytes+blockSize, bytesRead)
+	}
+}
+
 func TestRefusedCloneChangesNothing(t *testing.T) {
 	t.Parallel()
 	for name, prepare := range map[string]func(*Store){

@@ -21,6 +21,47 @@ type scrubBounds struct {
 	lastFile object.FileID
 	// objectEnd has the length that the cursor's object had when the cursor entered it.
 	objectEnd ScrubCursor
+	// verifiedPages has the pages of this pass to which several clones refer.
+	verifiedPages map[indexKey]summary
+}
+
+// maxVerifiedPageCount limits scrubBounds.verifiedPages to about 32 MiB.
+const maxVerifiedPageCount = 1 << 18
+
+// scrubPageOnce is scrubPage that skips a shared page which this pass has verified. Once
+// verifiedPages is full it counts a part of each read instead, so that clones do not prolong a pass.
+func (s *Store) scrubPageOnce(id object.ID, number uint64) (countedBytes uint64, _ error) {
+	key, entry, referenceCount, err := s.describeSharing(id, number)
+	if err != nil {
+		return 0, err
+	}
+	verified := s.scrubBounds.verifiedPages
+	if earlier, isFound := verified[key]; isFound && earlier == entry.summary {
+		return blockSize, nil
+	}
+	bytesRead, err := s.scrubPage(id, number)
+	if err == nil && referenceCount > 1 && len(verified) < maxVerifiedPageCount {
+		verified[key] = entry.summary
+		return bytesRead, nil
+	}
+	return bytesRead / referenceCount, err
+}
+
+// describeSharing returns the zero key for an object without a family.
+func (s *Store) describeSharing(id object.ID, number uint64) (key indexKey, entry pageEntry, referenceCount uint64, _ error) {
+	o, err := s.lockObject(id, lockShared)
+	if err != nil {
+		return key, entry, 0, err
+	}
+	defer o.unlock()
+	if !o.entry.header.hasFamily() {
+		return key, entry, 1, nil
+	}
+	if entry, err = s.getPageEntry(id, number); err != nil {
+		return key, entry, 0, err
+	}
+	group, err := s.loadPageGroup(pageReference{o.entry.header.family, number})
+	return makeVersionKey(group.pageReference, entry.version), entry, group.getReferenceCount(entry.version), err
 }
 
 // Scrub verifies about maxBytes of blocks from cursor on, bypassing the page cache, and durably
@@ -33,7 +74,7 @@ func (s *Store) Scrub(cursor ScrubCursor, maxBytes uint64) (next ScrubCursor, by
 		if err != nil {
 			return cursor, 0, err
 		}
-		*bounds = scrubBounds{isSet: true, lastFile: lastFile}
+		*bounds = scrubBounds{isSet: true, lastFile: lastFile, verifiedPages: map[indexKey]summary{}}
 	}
 	for {
 		next, found, err := s.findNextPage(cursor)
@@ -54,7 +95,7 @@ func (s *Store) Scrub(cursor ScrubCursor, maxBytes uint64) (next ScrubCursor, by
 			cursor = ScrubCursor{Object: next.Object, Offset: math.MaxUint64}
 			continue
 		}
-		pageBytesRead, err := s.scrubPage(next.Object, next.Offset/pageBytes)
+		pageBytesRead, err := s.scrubPageOnce(next.Object, next.Offset/pageBytes)
 		cursor = ScrubCursor{Object: next.Object, Offset: next.Offset + pageBytes}
 		if bytesRead += pageBytesRead; bytesRead >= maxBytes || err != nil {
 			return cursor, bytesRead, err
