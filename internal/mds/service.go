@@ -59,7 +59,9 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	if s.exports, exportsEpoch, err = exporttable.Load(leader, config.Exports); err != nil {
 		return nil, err
 	}
+	nfsCreated := make(chan struct{})
 	s.registry, err = serverregistry.Start(ctx, serverregistry.Config{
+		ObserveFlushes:   func(ctx context.Context, store object.StoreID) { s.pushLinuxFlushes(ctx, nfsCreated, store) },
 		InitialWatermark: exportsEpoch, ListMemberAddresses: s.config.listStoredAdminAddresses,
 		Leader: leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
 	})
@@ -111,11 +113,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	if err != nil {
 		return nil, err
 	}
-	s.registry.SetFlushObserver(func(ctx context.Context, store object.StoreID) {
-		if s.awaitFiles() == nil {
-			s.nfs.PushLinuxFlushes(ctx, func(file object.FileID) bool { return s.layouts.MayBeFlushedTo(store, file) })
-		}
-	})
+	close(nfsCreated)
 	s.trash = trash.NewCollector(trash.Config{
 		Leader: leader, Namespace: s.namespace, Registry: s.registry,
 		ReleaseFile: s.nfs.ReleaseUnlinkedFile, ReleaseClosedFile: s.nfs.ReleaseClosedFile, ExpiredOpens: s.nfs,
@@ -130,6 +128,17 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	s.advisor = s.newAdvisor()
 	s.registry.AwaitFirstContact(ctx)
 	return s, context.Cause(ctx)
+}
+
+// pushLinuxFlushes waits for nfsCreated, because the registry contacts the stores before that.
+func (s *service) pushLinuxFlushes(ctx context.Context, nfsCreated <-chan struct{}, store object.StoreID) {
+	select {
+	case <-nfsCreated:
+		if s.awaitFiles() == nil {
+			s.nfs.PushLinuxFlushes(ctx, func(file object.FileID) bool { return s.layouts.MayBeFlushedTo(store, file) })
+		}
+	case <-ctx.Done():
+	}
 }
 
 // run performs the background work until the term ends.

@@ -5,9 +5,11 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/cachelease"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -15,6 +17,8 @@ import (
 
 // A Linux host with a layout tells only the data servers of a write or an fdatasync. They acknowledge it once
 // this server has recorded their sequence number, so that record waits for the push. It does not name the file.
+
+const reclaimPollInterval = 10 * time.Millisecond
 
 // noClient excludes no client from a list of the others.
 const noClient clientstate.Key = 0
@@ -44,6 +48,12 @@ func (s *Server) mayHaveLinuxWriter(file object.FileID) bool {
 
 // PushLinuxFlushes precedes the acknowledgment of the flushes on one store. mayBeFlushed selects the files that Linux can write there.
 func (s *Server) PushLinuxFlushes(ctx context.Context, mayBeFlushed func(object.FileID) bool) {
+	// Any flush can belong to a file that a mount has yet to reclaim.
+	for s.hasInheritedPushLease() {
+		if !contexttime.Sleep(ctx, reclaimPollInterval) {
+			return
+		}
+	}
 	var pushes sync.WaitGroup
 	defer pushes.Wait()
 	for key, value := range s.followedFiles.Range {

@@ -15,12 +15,6 @@ import (
 // next admission detects a disk that lacks one. The exceptions are runs from before a restore of the metadata, and runs
 // that recorded their flushes on other data servers, as earlier releases did. See serverRecord.UnconfirmedBoot.
 
-// FlushObserver runs before a store may acknowledge the flushes that it has synced.
-type FlushObserver func(context.Context, object.StoreID)
-
-// SetFlushObserver applies to the later flushes.
-func (r *Registry) SetFlushObserver(observer FlushObserver) { r.flushObserver.Store(&observer) }
-
 // recordFlushes records the sequence numbers that the flushes of the run behind current wait for, until that connection ends.
 // Concurrent flushes share one record. A rollback of the metadata must not lose it, so it waits as a client's change does.
 func (s *server) recordFlushes(ctx context.Context, current *connection) {
@@ -39,9 +33,9 @@ func (s *server) recordFlushes(ctx context.Context, current *connection) {
 			if !s.submitSequence(recorded) || s.registry.AwaitAcknowledgeable(ctx) != nil {
 				return
 			}
-			if observer := s.registry.flushObserver.Load(); observer != nil {
+			if observeFlushes := s.registry.config.ObserveFlushes; observeFlushes != nil {
 				record, _ := s.getRecord()
-				(*observer)(ctx, record.Store)
+				observeFlushes(ctx, record.Store)
 			}
 		}
 	}

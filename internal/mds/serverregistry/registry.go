@@ -37,6 +37,9 @@ var ErrServerOnline = errors.New("data server is online")
 
 // Config holds the settings of a Registry.
 type Config struct {
+	// ObserveFlushes, unless it is nil, runs before a store may acknowledge the flushes that it has synced.
+	ObserveFlushes func(context.Context, object.StoreID)
+
 	Leader *metastore.Leader
 	TLS    *tls.Config
 	// DeadTimeout is how long a server is down before its files are re-mirrored.
@@ -53,11 +56,10 @@ type Config struct {
 // Registry holds the data servers for one leadership term. It implements
 // recovery.Environment and is safe for concurrent use.
 type Registry struct {
-	config        Config
-	ctx           context.Context
-	tasks         sync.WaitGroup
-	history       *history
-	flushObserver atomic.Pointer[FlushObserver]
+	config  Config
+	ctx     context.Context
+	tasks   sync.WaitGroup
+	history *history
 
 	confirmation confirmation
 	dedicated    dedicatedWitnesses
