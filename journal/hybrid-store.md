@@ -20,3 +20,21 @@ then has current digests for blocks that are gone, and no comparison of mirrors 
 
 **An absent fast directory is no lost one.** The first version started without it. After a boot with unmounted SSDs on both mirrors' hosts,
 that would have discarded saved writes which still existed. The operator now creates the empty directory.
+
+## Measurements
+
+Single runs on two **simulated** hard disks (120 seeks/s, 200 MB/s), with a load average of about 100 on 32 cores. Nothing has been tuned.
+
+| Case | One device | Hybrid |
+|---|---|---|
+| The nightly rate of each disk: p50, p99 | 176, 696 ms | 5.8, 35 ms |
+| The same again | 127, 430 ms | 5.7, 56 ms |
+| The same beside four streams of 10 MB/s | 195, 827 ms | 6.2, 39 ms |
+| 1, 8 and 64 streams | 73, 73, 70 MB/s | **35**, 74, 120 MB/s |
+| A cold read of one of those files | 151, 67, 71 MB/s | 183, 75, 65 MB/s |
+
+The guess that a stream's 16 writes in flight would share a sync was wrong: the disks counted two flushes for each MiB. `writeFilter` holds
+an object's lock during the whole write, so a batch has one write of each stream. That also interleaves the streams by 1 MiB. The next step is to
+call `prewriteStream` before that lock.
+
+The checker passed the seeds 101 to 110 with `--faults all --hybrid-stores`. Its disk faults affect both directories together.
