@@ -3,7 +3,7 @@
 The README of ca1c134a listed 20 rows of lost data and 16 of wrong answers. Without a [fault model](../docs/guarantees.md#fault-model) it could not tell
 a bug from a limit, and fixes that avoided format changes had become chains of special cases. This table gives each row's outcome, by its line in that README.
 
-Each row is fixed or is a limit. Independent checks of the fixes found regressions, some of which are [open](../docs/known-issues.md#open-issues) too:
+Each row is fixed or is a limit, except for the remainders of rows 76 and 77. Independent checks of the fixes found regressions, some of which are [open](../docs/known-issues.md#open-issues) too:
 see the checks of [the Linux modes](linux-modes-check.md), [the mounts](mount-check.md) and [the servers](fault-check-of-witnesses-and-undo.md).
 Most of the repeated runs below precede the fixes of those regressions. The relayed runs of rows 52 to 54 and 79 follow them: all 84 passed at 081a30b4.
 
@@ -18,8 +18,8 @@ Most of the repeated runs below precede the fixes of those regressions. The rela
 | 55 | Linux: an open of a former name | Limit | Linux resolves the former name in its cache | `linux/concurrent-opens-let-former-name-write` fails alike on knfsd | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 56 | Linux: a killed rename | Limit | Linux replaces an open target with two RENAMEs, and a signal ends the call between them | `linux/killed-linux-rename-deletes-target`: 5 of 30 on knfsd, 3 direct, 4 relayed | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 57 | Linux 6.12: a mapped store undoes a nearby write | Limit | Linux 6.12 writes back the whole folio | `linux/mapped-store-undoes-locked-write`: 7 of 7 on knfsd too | [relayed-linux-hosts](relayed-linux-hosts.md) |
-| 58 | Linux: an interrupted `close` | Fixed | A host is relayed unless its rule declares `linux-sync` | `linux/close-without-sync-loses-data` (relayed) and `linux/close-succeeds-with-unsaved-data` (direct, `sync`): 3 of 3 on 6.1 and 6.12 | [relayed-linux-hosts](relayed-linux-hosts.md) |
-| 59 | Linux: a late write-back | Fixed | The same | `linux/late-write-back-follows-restart`, `linux/two-interrupted-flushes-undo-saved-write`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
+| 58 | Linux: an interrupted `close` | Fixed; limit for mapped stores with layouts, and for a false declaration | A host is relayed unless its rule declares `linux-sync` | `linux/close-without-sync-loses-data` (relayed) and `linux/close-succeeds-with-unsaved-data` (direct, `sync`): 3 of 3 on 6.1 and 6.12 | [relayed-linux-hosts](relayed-linux-hosts.md) |
+| 59 | Linux: a late write-back | Fixed; the limits of row 58 | The same | `linux/late-write-back-follows-restart`, `linux/two-interrupted-flushes-undo-saved-write`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 60 | FUSE: mapped stores under a shared lock | Fixed | A child writes pages back at every unlock. | shared-unlock-skips-mapped-stores 3/3 on 7.3, 6.1, 6.12 | [cached-read-write-opens](cached-read-write-opens.md) |
 | 61 | FUSE: `syncfs` and an early `munmap` | Limit | No request to delay | fuse_sync_fs needs fc->sync_fs; fuse_vma_close and fuse_writepages_send (6.12) | [known-issues](../docs/known-issues.md) |
 | 62 | A revoked write cannot be undone | Fixed | Undo to the sequence number that the MDS recorded at the revocation; pins stay until recorded; undo space reserved. Still waits for accept-unsaved: a mirror that missed the query of a commit without receipts, after a metadata restore, a ca1c134a DS, a damaged old block | TestSavedDataSurvivesDifferentOverwritesOnBothMirrors, TestSavedDataSurvivesArbitraryWriteOrder (real processes), TestUndoSurvivesStoreFullOfUnconfirmedWrites: 3 of 3 each; 30,000 simulated schedules | [undo-by-position](undo-by-position.md) |
@@ -31,9 +31,9 @@ Most of the repeated runs below precede the fixes of those regressions. The rela
 | 68 | A cut-off writer's quota | Limit | Clear EDQUOT for an unsaved write | Strict: TestUnsavedWriteLosesItsQuotaAfter* (2 tests) | [cutoff-loses-quota-reservation](cutoff-loses-quota-reservation.md) |
 | 69 | Copied zeros give `EIO` | Fixed | The copy stores its progress in the target's header (current prefix); the MDS serves that prefix, holes and reused targets included | TestCopiedZerosSurviveLossOfCompleteMirror, TestCopyIntoFormerMirrorSurvivesLossOfCompleteMirrors: 3 of 3 each | [current-prefix](current-prefix.md) |
 | 75 | Linux: zeros without `sync` | Limit | Linux writes back ranges in any order, and ignores a smaller size while it has a dirty page | `linux/partial-write-back-shows-zeros`, `linux/dirty-page-hides-truncate`: the same 65,536 and 4,096 zeros on knfsd | [relayed-linux-hosts](relayed-linux-hosts.md) |
-| 76 | FUSE: zeros after a truncate | Fixed; remainder is a limit | Push; the end page is dropped before the size falls; a truncate waits until each mount holds its writes back. Limit: a preempted reader (filemap_read). | truncate-zeroes-spliced-page, sendfile-beside-read-writer-gives-zeros, read-beside-cached-write-gives-zeros, truncate-overtakes-cached-write | [cache-guard](cache-guard.md) |
-| 77 | Linux: a quota is exceeded | Fixed | With linux-sync, only the one flush that a fault has interrupted is exempt. A host that has lost linux-sync and has not mounted again keeps the exemption | Its 4 scripts, direct: 3 of 3 on each of 6.1 and 6.12 | [linux-sync-hosts](linux-sync-hosts.md) |
-| 78 | Linux: an exit during a reclaim | Fixed | A relayed flush needs no layout, so an exiting process waits for it | `linux/exit-during-reclaim-skips-flush`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
+| 76 | FUSE: zeros after a truncate | Fixed; one remainder is a limit, and one is open | Push; the end page is dropped before the size falls; a truncate waits until each mount holds its writes back. Limit: a preempted reader (filemap_read). Open: a short read, EINTR or SIGBUS on a mount that the truncate has not waited for. | truncate-zeroes-spliced-page, sendfile-beside-read-writer-gives-zeros, read-beside-cached-write-gives-zeros, truncate-overtakes-cached-write | [cache-guard](cache-guard.md) |
+| 77 | Linux: a quota is exceeded | Fixed without a fault; open for one flush after a fault | With linux-sync, only the one flush that a fault has interrupted is exempt. A host that has lost linux-sync and has not mounted again keeps the exemption | Its 4 scripts, direct: 3 of 3 on each of 6.1 and 6.12 | [linux-sync-hosts](linux-sync-hosts.md) |
+| 78 | Linux: an exit during a reclaim | Fixed; the limits of row 58 | A relayed flush needs no layout, so an exiting process waits for it | `linux/exit-during-reclaim-skips-flush`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 79 | Linux: `ftruncate` to the cached size | Fixed under a lock; limit without one | Size refresh. Without a lock, nfs_setattr sends no size | linux/locked-truncate-does-nothing: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed 3 of 3 on each | [linux-size-refresh](linux-size-refresh.md) |
 | 80 | Linux: an open beside a writer | Limit | Linux defers the invalidation while it has the file open for writing | `linux/open-beside-writer-shows-old-pages` fails alike on knfsd | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 81 | FUSE: a transfer misses an append | Fixed; remainder is a limit | Push; a guard revokes a silent mount; fsync waits for a pending push. Limits: a silent host that has the file open for writing; a host in its own truncate. | transfer-misses-new-append, transfer-on-paused-mount-ends-early, silent-mount-keeps-old-pages, transfer-beside-local-writer-misses-change, linux/fuse-transfer-misses-linux-append | [cache-guard](cache-guard.md) |
