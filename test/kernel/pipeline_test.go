@@ -80,6 +80,7 @@ func (r *pipelineRun) start() {
 }
 
 // waitForOutput returns the server of the first mirror of the file name, once any of runs has a write intent on it.
+// The intent of a relayed flush can begin and end between two polls, so the first mirror of such a file suffices.
 func waitForOutput(t *testing.T, runs []*pipelineRun, name string) (server string) {
 	waitUntil(t, name+" has a write intent", func() bool {
 		for _, run := range runs {
@@ -87,7 +88,7 @@ func waitForOutput(t *testing.T, runs []*pipelineRun, name string) (server strin
 				t.Fatalf("the pipeline ended before a fault on %s: %v", name, <-run.finished)
 			}
 			explanation, err := run.cluster.Admin().ExplainFile(t.Context(), path.Join("/", run.workDirectory, name))
-			if err == nil && explanation.IntentHolder != "" {
+			if err == nil && len(explanation.Mirrors) > 0 && (explanation.IntentHolder != "" || run.guest.version.isRelayed) {
 				server = explanation.Mirrors[0].ServerName
 			}
 		}
