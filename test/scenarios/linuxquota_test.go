@@ -53,6 +53,18 @@ func TestQuotaFailsWriteOfSyncHostBeforeRecallAndRefusesOnlyGrowth(t *testing.T)
 	require.NoError(t, writer.TryWriteThroughMDS(0, []byte("x")))
 }
 
+func TestOverwriteOfWithdrawnHostNeedsNoQuota(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{})
+	_, err := c.RunCommand("quota", "set", "/", "--bytes", "4KiB")
+	require.NoError(t, err)
+	writer := c.NewScriptedLinuxClient("writer").OpenFile("output")
+	writer.WriteThroughMDS(generateData(1, flushBytes))
+	withdrawLinuxSync(t, c, writer)
+	require.ErrorIs(t, writeUntilAnswered(t, writer, flushBytes, "x"), nfs4.ErrDQuot)
+	require.NoError(t, writeUntilAnswered(t, writer, 0, "x"))
+}
+
 // writeByteInQuota sends a WRITE to each mirror of file until one has a count of 0, and returns the last count.
 func writeByteInQuota(t *testing.T, c *harness.Cluster, file *harness.ScriptedFile, offset uint64) uint32 {
 	var result nfs3.WriteResult

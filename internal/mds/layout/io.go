@@ -137,7 +137,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	const writer = recovery.ServerWriter
 	file := entry.File
 	m.marks.ReviewRepetition(entry, client)
-	if err := m.checkWriteQuota(entry, client); err != nil {
+	if err := m.checkWriteQuota(entry, client); err != nil && !m.isExemptFromQuota(entry, client, offset+uint64(len(data))) {
 		return err
 	}
 	var grant recovery.Grant

@@ -25,11 +25,14 @@ func (m *Manager) isExemptFromQuota(entry *filestate.Entry, client clientstate.K
 		inode, err := m.Namespace.GetInode(entry.File.ID)
 		return err == nil && size <= inode.Size || entry.Barrier.Repetitions[client].AdmitsSize(size)
 	}
+	inode, err := m.Namespace.GetInode(entry.File.ID)
+	if err == nil && m.isWithdrawn(client) && size > 0 && size <= inode.Size {
+		return true
+	}
 	mark := entry.Barrier.Marks[client]
 	if mark == nil || mark.IsUnconfirmed() {
 		return false
 	}
-	inode, err := m.Namespace.GetInode(entry.File.ID)
 	return err == nil && mark.IsExemptFromQuota(inode.Size) && mark.IsExemptFromQuota(size)
 }
 
