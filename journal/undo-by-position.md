@@ -32,6 +32,7 @@ The disk space for rewriting the pinned blocks is taken from the free space as t
 | Refuse by the receipt alone | Dropped on paper. A client keeps one receipt for each server, so a later write hides the old one. |
 | Undo by position on every unfenced mirror | 1 of 30,000 schedules lost an overwrite that both mirrors had and a reader had seen, although B had merely crashed. B now stays as it is if its write count and time rule out a revoked write, as before. |
 | Take the length from the baseline, so that appends need no entry | Dropped on paper. A revoked append below A's length replaces saved zeros of a sparse file. |
+| Keep the length of the undone mirror | A tail beyond A's length was removed if the repair stalled, and became part of the file if a target was ready, after readers had seen A's size. The test first took that for its own race and accepted both lengths, but still failed in two full runs of the suite. The undone mirror is now truncated to A's length, and the test requires that. |
 
 `BenchmarkStableAppend` with 64 writers of 4 KiB, on tmpfs, in CPU µs for each write. Three alternating runs at a load average above 100:
 

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"slices"
@@ -43,22 +42,22 @@ func (c *cluster) openWithRecordedContent(isLinux bool, content []byte) (file *h
 
 // requireUndoByPosition revokes a writer while the server of one mirror is paused. The writer then overwrites
 // and extends that mirror, and the other is lost. The file must return without an operator, with the size
-// of one of the mirrors, and exactly the bytes that the remaining one had at the pause.
+// of the fenced mirror, and exactly the bytes that the other had at the pause.
 func (c *cluster) requireUndoByPosition(isLinux bool, writes divergentWrites) {
 	saved, unsaved := generateData(1, savedFileSize), generateData(2, unsavedWriteCount*writes.writeSize)
 	file, writerName := c.openWithRecordedContent(isLinux, saved)
-	expected, fencedSize, unfencedSize := slices.Concat(saved, make([]byte, len(unsaved))), len(saved), len(saved)
+	expected, expectedSize := slices.Concat(saved, make([]byte, len(unsaved))), len(saved)
 	fenced, unfenced := file.Mirrors[:1], file.Mirrors[1:]
 	fencedServer, unfencedServer := c.FindDataServer(fenced[0].Address).Name, c.FindDataServer(unfenced[0].Address).Name
 	for index := range unsavedWriteCount {
 		offset, data := uint64(writes.offset+index*writes.writeSize), unsaved[index*writes.writeSize:][:writes.writeSize]
 		if writes.isOnFenced(index) {
 			c.WriteMirrors(fenced, offset, data)
-			fencedSize = max(fencedSize, int(offset)+len(data))
+			expectedSize = max(expectedSize, int(offset)+len(data))
 		}
 		if writes.isOnUnfenced(index) {
 			c.WriteMirrors(unfenced, offset, data)
-			unfencedSize = max(unfencedSize, int(offset)+copy(expected[offset:], data))
+			copy(expected[offset:], data)
 		}
 	}
 	// The receipts of this file record a position of both servers that covers those writes.
@@ -76,11 +75,7 @@ func (c *cluster) requireUndoByPosition(isLinux bool, writes divergentWrites) {
 	c.applyToNodes(c.ResumeNode, "mds0")
 	c.setServerState(fencedServer, admin.ServerDead)
 	c.addDataServer()
-	actual, err := c.client.ReadFile(c.newContext(), "file")
-	require.NoError(c.t, err)
-	require.Contains(c.t, []int{fencedSize, unfencedSize}, len(actual))
-	require.True(c.t, bytes.Equal(expected[:len(actual)], actual), "the content differs from that of the unfenced mirror at the pause")
-	c.requireIntact(contentByPath{"file": actual})
+	c.requireIntact(contentByPath{"file": expected[:expectedSize]})
 }
 
 func testUndoByPosition(t *testing.T, writesByName map[string]divergentWrites) {

@@ -133,6 +133,10 @@ func (m *Mirror) isUndone() bool {
 func (t *mirrorTrust) acceptUndoneMirrors() bool {
 	undone := t.selectMirrors((*Mirror).isUndone)
 	for _, mirror := range undone {
+		// The baseline had every saved write, and readers have seen its size, so a longer tail must not extend the file.
+		if length := max(mirror.UnfencedState.Baseline.Length, t.round.recordedSize); mirror.round.status.Length > length {
+			mirror.TruncateLength = length
+		}
 		t.endQuarantine(mirror)
 	}
 	return len(undone) > 0

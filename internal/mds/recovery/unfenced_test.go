@@ -157,6 +157,20 @@ func TestUndoneMirrorIsTheLastResortAndMakesTheNextWriterRepeat(t *testing.T) {
 	requireCommit(true)
 }
 
+func TestUndoneMirrorDoesNotExtendTheFile(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA, storeB)
+	f.setState(storeB, ServerDown)
+	f.LoseClient(writer)
+	f.requireCopy(object.CopyDifferences, storeA, storeC)
+	f.overwriteLate(object.UndoneWriteTime)
+	f.statuses[storeB].Length++
+	f.setState(storeB, ServerUp)
+	f.setState(storeA, ServerDead)
+	require.Equal(t, f.size, f.requireCopy(object.CopyDifferences, storeB, storeC).Length)
+}
+
 func TestCommitWithoutReceiptsHasAPositionOnlyIfTheMirrorAnsweredInTime(t *testing.T) {
 	for name, test := range map[string]struct {
 		answerCount int
