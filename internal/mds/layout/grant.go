@@ -137,6 +137,10 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 				Client: client, LayoutID: layoutID,
 				SavesWithoutCommit: profile.Has(clientstate.FlushesPageCache), UsesWriteBack: profile.Has(clientstate.UsesWriteBack),
 			}
+			holder, err := m.getCertificate(client)
+			if err != nil {
+				return err
+			}
 			sizeLimit, err := m.chooseSizeLimit(entry, intent, args.Length)
 			if err != nil {
 				return err
@@ -151,7 +155,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 					grant.Mirrors[index].MinimumSequence = m.Registry.GetSequence(location.Store, location.Boot)
 				}
 			}
-			body, err = m.describeWriteLayout(client, file, grant, args.IsForCommit)
+			body, err = m.describeWriteLayout(holder, file, grant, args.IsForCommit)
 			if isLinux {
 				linuxGrant = m.beginLinuxGrant(entry, client, grant, isFlushing, &body)
 			} else {
@@ -254,8 +258,12 @@ func setAccount(ctx context.Context, body *nfs4.FlexFilesLayout) {
 
 // describeReadLayout also tells the Go client the epoch of the current writer, which could yet be revoked.
 func (m *Manager) describeReadLayout(file *recovery.File, client clientstate.Key, locations []recovery.Location) (nfs4.FlexFilesLayout, error) {
+	holder, err := m.getCertificate(client)
+	if err != nil {
+		return nfs4.FlexFilesLayout{}, err
+	}
 	epoch := m.Registry.AllocateEpoch()
-	body, err := m.describeLayout(client, file.ID, locations, epoch, filehandle.AccessRead)
+	body, err := m.describeLayout(holder, file.ID, locations, epoch, filehandle.AccessRead)
 	if m.Sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) {
 		setUser(&body, object.LinuxReaderUser)
 	} else if file.HasIntent() {
@@ -327,25 +335,30 @@ func (m *Manager) signFileHandle(location recovery.Location, epoch object.Epoch,
 	})
 }
 
+// getCertificate returns NFS4ERR_DELAY if client was revoked during its request, because it must get no filehandle that is
+// valid without its certificate. The call must precede a grant: ReleaseClient finds only the grants that have a layout.
+func (m *Manager) getCertificate(client clientstate.Key) (hostcert.Serial, error) {
+	certificate, found := m.Sessions.GetCertificate(client)
+	if !found {
+		return certificate, nfs4.ErrDelay
+	}
+	return certificate, nil
+}
+
 // describeLayout lists the mirrors in order of falling efficiency, which is the order in which clients read them.
 func (m *Manager) describeLayout(
-	client clientstate.Key, file object.FileID, locations []recovery.Location, epoch object.Epoch, access filehandle.Access,
+	holder hostcert.Serial, file object.FileID, locations []recovery.Location, epoch object.Epoch, access filehandle.Access,
 ) (nfs4.FlexFilesLayout, error) {
 	inode, err := m.Namespace.GetInode(file)
 	if err != nil {
 		return nfs4.FlexFilesLayout{}, err
 	}
-	return m.describeSizedLayout(client, inode.Size, locations, epoch, access)
+	return m.describeSizedLayout(holder, inode.Size, locations, epoch, access), nil
 }
 
 func (m *Manager) describeSizedLayout(
-	client clientstate.Key, fileSize uint64, locations []recovery.Location, epoch object.Epoch, access filehandle.Access,
-) (nfs4.FlexFilesLayout, error) {
-	certificate, found := m.Sessions.GetCertificate(client)
-	if !found {
-		// The client was revoked during this request. It must get no filehandle that is valid without its certificate.
-		return nfs4.FlexFilesLayout{}, nfs4.ErrDelay
-	}
+	holder hostcert.Serial, fileSize uint64, locations []recovery.Location, epoch object.Epoch, access filehandle.Access,
+) nfs4.FlexFilesLayout {
 	user := writerUser
 	if access.IsReadOnly() {
 		user = readerUser
@@ -355,11 +368,11 @@ func (m *Manager) describeSizedLayout(
 		mirrors[index].DataServers = []nfs4.DataServer{{
 			DeviceID:    layoutstate.MakeDeviceID(location.Store, location.Boot),
 			Efficiency:  topEfficiency - uint32(index),
-			FileHandles: []nfs4.FileHandle{m.signFileHandle(location, epoch, access, fileSize, certificate)},
+			FileHandles: []nfs4.FileHandle{m.signFileHandle(location, epoch, access, fileSize, holder)},
 			User:        user,
 		}}
 	}
-	return nfs4.FlexFilesLayout{Mirrors: mirrors}, nil
+	return nfs4.FlexFilesLayout{Mirrors: mirrors}
 }
 
 // GetDeviceInfo returns the address of a data server. It grants the requested

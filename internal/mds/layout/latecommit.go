@@ -1,7 +1,7 @@
 package layout
 
 import (
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
@@ -46,7 +46,7 @@ func (m *Manager) clearEarlierSetIDBits(file *recovery.File, last object.WritePo
 
 // describeWriteLayout returns the layout of grant. Handles that permit writes cost a file its
 // set-ID bits, because they work without a commit. A request that isForCommit does not get those.
-func (m *Manager) describeWriteLayout(client clientstate.Key, file object.FileID, grant recovery.Grant, isForCommit bool) (nfs4.FlexFilesLayout, error) {
+func (m *Manager) describeWriteLayout(holder hostcert.Serial, file object.FileID, grant recovery.Grant, isForCommit bool) (nfs4.FlexFilesLayout, error) {
 	access, flags := filehandle.AccessReadWrite, uint32(0)
 	if grant.IsWriteOnly {
 		flags = nfs4.FlexFilesNoReadIO
@@ -60,7 +60,7 @@ func (m *Manager) describeWriteLayout(client clientstate.Key, file object.FileID
 			access, flags = filehandle.AccessRead, nfs4.FlexFilesCommitOnly|nfs4.FlexFilesNoReadIO
 		}
 	}
-	body, err := m.describeLayout(client, file, grant.Mirrors, grant.Epoch, access)
+	body, err := m.describeLayout(holder, file, grant.Mirrors, grant.Epoch, access)
 	body.Flags = flags
 	return body, err
 }

@@ -63,6 +63,10 @@ func (m *Manager) makeIndirect(entry *filestate.Entry, writer clientstate.Key, l
 
 // grantIndirectLayout answers the LAYOUTGET of a flush with one mirror that passes every call to the metadata server.
 func (m *Manager) grantIndirectLayout(ctx context.Context, entry *filestate.Entry, client clientstate.Key) (*nfs4.LayoutGetResult, error) {
+	holder, err := m.getCertificate(client)
+	if err != nil {
+		return nil, err
+	}
 	layout, grant := entry.Layouts[client], entry.Barrier.IndirectGrants[client]
 	switch {
 	case layout != nil && layout.Returned != nil:
@@ -79,7 +83,7 @@ func (m *Manager) grantIndirectLayout(ctx context.Context, entry *filestate.Entr
 		}
 		grant = m.addIndirectGrant(entry, client, flushbarrier.Grant{Epoch: m.Registry.AllocateEpoch(), Locations: []recovery.Location{location}, IsForFlush: true})
 	}
-	body, err := m.describeLayout(client, entry.File.ID, grant.Locations[:1], grant.Epoch, filehandle.AccessIndirect)
+	body, err := m.describeLayout(holder, entry.File.ID, grant.Locations[:1], grant.Epoch, filehandle.AccessIndirect)
 	if err != nil {
 		return nil, err
 	}

@@ -20,9 +20,13 @@ func (m *Manager) getSnapshotLayout(ctx context.Context, client clientstate.Key,
 	if !m.Sessions.GetProfile(client).Has(clientstate.UsesWriteBack) {
 		return nil, nfs4.ErrLayoutUnavailable
 	}
+	holder, err := m.getCertificate(client)
+	if err != nil {
+		return nil, err
+	}
 	var body nfs4.FlexFilesLayout
-	err := m.readContent(file, func(content object.FileID, size uint64) error {
-		return m.UpdateFile(content, func(entry *filestate.Entry) (err error) {
+	err = m.readContent(file, func(content object.FileID, size uint64) error {
+		return m.UpdateFile(content, func(entry *filestate.Entry) error {
 			if len(entry.File.Mirrors) == 0 {
 				return nfs4.ErrLayoutUnavailable
 			}
@@ -33,9 +37,9 @@ func (m *Manager) getSnapshotLayout(ctx context.Context, client clientstate.Key,
 				return nfs4.ErrLayoutUnavailable
 			}
 			epoch := m.Registry.AllocateEpoch()
-			body, err = m.describeSizedLayout(client, size, locations[:min(len(locations), maxReadMirrorCount)], epoch, filehandle.AccessReadUnchanged)
+			body = m.describeSizedLayout(holder, size, locations[:min(len(locations), maxReadMirrorCount)], epoch, filehandle.AccessReadUnchanged)
 			attachGrantEpochs(&body, object.GrantEpochs{Grant: epoch, OtherWriter: epoch})
-			return err
+			return nil
 		})
 	})
 	if err != nil {
