@@ -29,6 +29,8 @@
 // An expected failure fails the test by passing, and an intermittent one does not.
 // A list of modes restricts a line, as in "# Expected failure (direct, knfsd): REGEXP".
 //
+// The output ends with the names and reasons of the failed runs.
+//
 // costs.txt holds the seconds and CPU seconds of each run, by which the runs are scheduled.
 // The flag -update-costs rewrites the lines of the selected runs.
 package reproducers

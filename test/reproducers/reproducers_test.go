@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,7 +32,9 @@ var emulatorFaultPattern = regexp.MustCompile(`(?s)EFLAGS: ([1-9a-f]|0[1-9a-f]|0
 
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != reaperArgument {
-		os.Exit(m.Run())
+		exitStatus := m.Run()
+		fmt.Print(failedRuns.formatSummary())
+		os.Exit(exitStatus)
 	}
 	exitStatus, err := runAsReaper(os.Args[2:])
 	if err != nil {
@@ -83,7 +86,10 @@ func runScript(t *testing.T, run scriptRun, costs *costTable) {
 		t.Logf("the emulator failed, so the script runs once more; output:\n%s", output)
 		output, runErr = executeScript(t, run, costs)
 	}
-	require.NoError(t, run.checkResult(runErr == nil, string(output)), "%v; output:\n%s", runErr, output)
+	if err := run.checkResult(runErr == nil, string(output)); err != nil {
+		failedRuns.addFailure(run.getName(), err, string(output))
+		t.Fatalf("%v (%v); output:\n%s", err, runErr, output)
+	}
 	if runErr != nil {
 		t.Skipf("known issue: %s", getLastLine(string(output)))
 	}
@@ -105,6 +111,9 @@ func executeScript(t *testing.T, run scriptRun, costs *costTable) ([]byte, error
 	command.Dir = filepath.Join("..", "..")
 	command.Env = append(command.Environ(), "LINUX_MODE="+run.mode)
 	command.Stdout, command.Stderr = outputFile, outputFile
+	// With autogroups, Linux divides the processors among sessions, and each server has its own. In the
+	// session of this process, all guests together would get the share of one server.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	startTime := time.Now()
 	require.NoError(t, command.Start())
 	runErr := command.Wait()

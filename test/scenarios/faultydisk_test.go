@@ -72,6 +72,7 @@ func (d *faultyDisk) mount() {
 	d.server, err = fs.Mount(d.mountPoint, &diskNode{LoopbackNode: root.(*fs.LoopbackNode), disk: d}, &fs.Options{
 		MountOptions: fuse.MountOptions{
 			DirectMount: true, DisableXAttrs: true, MaxWrite: maxDiskTransferBytes, ExplicitDataCacheControl: true,
+			DisableSplice: true, // A reply of maxDiskTransferBytes and its header exceed the largest pipe.
 		},
 	})
 	require.NoError(d.t, err)
