@@ -9,6 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushrecords"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/layoutrecords"
@@ -37,6 +38,7 @@ func (m *Manager) createLinuxState() {
 	})
 	m.tails = tails.NewTracker(m.ctx, tails.Config{
 		Leader: m.Leader, Files: m.Files, Namespace: m.Namespace, GetProfile: m.Sessions.GetProfile, Logger: m.Logger,
+		GetBacklog:      func(client clientstate.Key) *flushbarrier.Backlog { return &m.getClient(client).backlog },
 		IncrementChange: func(entry *filestate.Entry) error { return m.recordUncommittedWrites(entry, 0, 0) },
 	})
 	m.layoutRecords = layoutrecords.NewTable(m.ctx, layoutrecords.Config{

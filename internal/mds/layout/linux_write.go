@@ -16,6 +16,11 @@ func (m *Manager) WriteUnstable(ctx context.Context, client clientstate.Key, fil
 	return m.writeData(ctx, client, file, offset, data, true)
 }
 
+// TrackBacklog implements nfsserver.Layouts.
+func (m *Manager) TrackBacklog(client clientstate.Key, highestSlotID uint32) (finish func()) {
+	return m.getClient(client).backlog.TrackWrite(highestSlotID)
+}
+
 // CommitWrites implements nfsserver.Layouts.
 func (m *Manager) CommitWrites(client clientstate.Key, file object.FileID) error {
 	return m.commitPrefix(client, file, object.MaxLength)

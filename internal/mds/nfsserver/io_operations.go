@@ -135,6 +135,7 @@ func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
 	if args.Stability == nfs4.Unstable && c.profile.Has(clientstate.FlushesPageCache) {
 		result.Stability = nfs4.Unstable // The COMMIT then tells the end of the flush.
 		write = c.layouts.WriteUnstable
+		defer c.layouts.TrackBacklog(c.client, c.sequence.HighestSlotID)()
 	}
 	return result, c.trackOwnWrite(file, func() error { return write(c.newIOContext(), c.client, file, args.Offset, data) })
 }

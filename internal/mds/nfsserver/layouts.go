@@ -104,6 +104,8 @@ type Layouts interface {
 	// WriteUnstable is Write for one of the concurrent WRITEs of a Linux host's flush, which ends with CommitWrites.
 	WriteUnstable(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte) error
 	CommitWrites(client clientstate.Key, file object.FileID) error
+	// TrackBacklog precedes WriteUnstable, and finish follows it. highestSlotID is from the SEQUENCE of that WRITE.
+	TrackBacklog(client clientstate.Key, highestSlotID uint32) (finish func())
 	// LimitSize returns size, which was read before the call, without the temporary holes of another host's such flush.
 	LimitSize(client clientstate.Key, file object.FileID, size uint64) uint64
 	// RelayWrite stores data durably on all mirrors of the client's read-write layout

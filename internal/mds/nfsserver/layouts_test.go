@@ -173,6 +173,8 @@ func (f *fakeLayouts) WriteUnstable(ctx context.Context, client clientstate.Key,
 	return f.Write(ctx, client, file, offset, data)
 }
 
+func (f *fakeLayouts) TrackBacklog(clientstate.Key, uint32) func() { return func() {} }
+
 func (f *fakeLayouts) CommitWrites(clientstate.Key, object.FileID) error { return nil }
 
 func (f *fakeLayouts) LimitSize(_ clientstate.Key, _ object.FileID, size uint64) uint64 { return size }

@@ -128,6 +128,9 @@ type HoleWait struct {
 	EndOffset    uint64
 	missingBytes uint64
 	deadline     time.Time
+	// overtakingWriteCount is the number of WRITEs of a Backlog since the latest WRITE for a hole.
+	overtakingWriteCount uint64
+	finishedCountByHost  map[clientstate.Key]uint64
 }
 
 // HasHoles reports whether holes remained at the latest call of IsOver.
@@ -137,7 +140,7 @@ func (w *HoleWait) HasHoles() bool { return w.missingBytes > 0 }
 // hasPendingWrite means that a WRITE below EndOffset has arrived, and has no result yet.
 func (w *HoleWait) IsOver(now time.Time, tail *HiddenTail, hasPendingWrite bool) bool {
 	if missingBytes := tail.content.CountMissing(w.EndOffset); missingBytes != w.missingBytes || hasPendingWrite {
-		w.missingBytes, w.deadline = missingBytes, now.Add(queuedWriteTimeout)
+		w.missingBytes, w.deadline, w.overtakingWriteCount = missingBytes, now.Add(queuedWriteTimeout), 0
 	}
 	return !w.HasHoles() || now.After(w.deadline) && now.After(tail.retryDeadline)
 }

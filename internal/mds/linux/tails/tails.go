@@ -31,6 +31,7 @@ type Config struct {
 	Files      *filestate.Table
 	Namespace  *namespace.Namespace
 	GetProfile func(clientstate.Key) clientstate.Profile
+	GetBacklog func(clientstate.Key) *flushbarrier.Backlog
 	// IncrementChange increments the change attribute of a file.
 	IncrementChange func(*filestate.Entry) error
 	Logger          *slog.Logger
@@ -81,6 +82,9 @@ func (t *Tracker) AwaitQueuedWrites(entry *filestate.Entry, endOffset uint64) er
 	for !wait.IsOver(time.Now(), tail, slices.ContainsFunc(entry.PendingWrites, fillsHole)) {
 		if !t.SleepUnlocked(entry, pollInterval) {
 			return t.ctx.Err()
+		}
+		for _, writer := range tail.ListWriters() {
+			wait.ObserveBacklog(time.Now(), writer, t.GetBacklog(writer))
 		}
 	}
 	if !wait.HasHoles() {
