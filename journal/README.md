@@ -224,6 +224,7 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 ## Linux NFS client
 
 - [Relayed Linux hosts](relayed-linux-hosts.md)
+- [An overtaken relayed WRITE](overtaken-relayed-write.md)
 - [What the declaration `linux-sync` lets the MDS assume](linux-sync-hosts.md)
 - [Linux refreshes its size before a lock](linux-size-refresh.md)
 - [Appends under a separate lock file](lock-file-appends.md)

@@ -71,6 +71,7 @@ The guess that the second buffer explained the excess was wrong: it was garbage.
   one is expected while its host keeps writing. With throttled data servers, 320 MiB took 1,532 WRITEs before and 323 afterwards. **The zeros
   did not recur in 2 throttled runs of the old code**, so that cause is unconfirmed. Linux may also have sent a later range first, which is a limit of that client.
   It is not one of the [causes beside a truncate](read-beyond-truncate-gives-zeros.md#three-more-causes): that reader is a FUSE mount, and the file only grows while it is open.
+  A later trace showed [one cause](overtaken-relayed-write.md).
 
 ## Not done
 

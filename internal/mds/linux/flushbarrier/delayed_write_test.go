@@ -25,3 +25,16 @@ func TestDelayedWriteIsExpectedWhileItsHostKeepsWriting(t *testing.T) {
 		require.True(t, wait.IsOver(now.Add(2*retryTimeout), &tail, false))
 	}
 }
+
+func TestOnlyDelayedWritePostponesExpiry(t *testing.T) {
+	const host clientstate.Key = 2
+	var tail HiddenTail
+	startTime := time.Now()
+	tail.RecordWrite(startTime, host, 0, 1, 2, true)
+	tail.PostponeExpiry()
+	expiryTime := startTime.Add(WriteBackTimeout)
+	require.Equal(t, expiryTime, tail.GetExpiryTime())
+	tail.RecordDelayedWrite(expiryTime, host, 0)
+	tail.PostponeExpiry()
+	require.Equal(t, expiryTime.Add(retryTimeout), tail.GetExpiryTime())
+}

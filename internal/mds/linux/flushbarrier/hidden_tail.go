@@ -53,6 +53,13 @@ func (t *HiddenTail) IsBeyondEnd(offset uint64) bool {
 // GetExpiryTime returns the time from which the missing WRITEs count as lost.
 func (t *HiddenTail) GetExpiryTime() time.Time { return t.expiryTime }
 
+// PostponeExpiry keeps the holes hidden for as long as a WRITE that was told to retry is expected.
+func (t *HiddenTail) PostponeExpiry() {
+	if t.retryDeadline.After(t.expiryTime) {
+		t.expiryTime = t.retryDeadline
+	}
+}
+
 // RecordWrite precedes the update of size for a WRITE of client from offset to endOffset.
 func (t *HiddenTail) RecordWrite(now time.Time, client clientstate.Key, size, offset, endOffset uint64, isUnstable bool) {
 	if !t.IsActive() {

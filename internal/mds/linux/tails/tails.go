@@ -141,6 +141,10 @@ func (t *Tracker) scheduleTailExpiry(entry *filestate.Entry) {
 	entry.IsTailExpiryScheduled = true
 	t.ScheduleTask(entry, time.Until(tail.GetExpiryTime()), func() {
 		entry.IsTailExpiryScheduled = false
+		// A delayed WRITE can itself be behind a request that waits for the tail.
+		if entry.TailWaiterCount == 0 {
+			tail.PostponeExpiry()
+		}
 		if time.Now().Before(tail.GetExpiryTime()) {
 			t.scheduleTailExpiry(entry)
 		} else if err := t.revealTail(entry, func() { *tail = flushbarrier.HiddenTail{} }); err != nil {
