@@ -3,6 +3,7 @@ package metastore
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -178,13 +179,20 @@ func (c *testCluster) findNewLeader() (uint64, *Leader) {
 }
 
 // awaitNewLeader waits for a Leader with a new term and checks that it has all acknowledged data.
+// A further election can end that term at once, and its successor is then checked instead.
 func (c *testCluster) awaitNewLeader() (id uint64, leader *Leader) {
 	c.t.Helper()
 	waitUntil(c.t, "a new leader is elected", func() bool {
-		id, leader = c.findNewLeader()
-		return leader != nil
+		if id, leader = c.findNewLeader(); leader == nil {
+			return false
+		}
+		c.load.lastTerm = leader.Term()
+		err := c.load.tryVerifyContents(c.t, leader)
+		if !errors.Is(err, ErrNotLeader) {
+			require.NoError(c.t, err)
+		}
+		return err == nil
 	})
-	c.load.verifyNewLeader(c.t, leader)
 	return id, leader
 }
 

@@ -140,9 +140,17 @@ func (w *workload) verifyNewLeader(t testing.TB, leader *Leader) {
 // verifyContents checks the stored keys, and regards all of them as acknowledged from now on.
 func (w *workload) verifyContents(t testing.TB, leader *Leader) {
 	t.Helper()
+	require.NoError(t, w.tryVerifyContents(t, leader))
+}
+
+// tryVerifyContents is verifyContents, but returns the error of a read.
+func (w *workload) tryVerifyContents(t testing.TB, leader *Leader) error {
+	t.Helper()
 	for writer := range writerCount {
 		value, found, err := leader.Get([]byte(buildCounterKey(writer)))
-		require.NoError(t, err)
+		if err != nil {
+			return err
+		}
 		var counter uint64
 		if found {
 			counter = binary.BigEndian.Uint64(value)
@@ -151,13 +159,16 @@ func (w *workload) verifyContents(t testing.TB, leader *Leader) {
 		w.acknowledged[writer].Store(counter)
 
 		next := counter - min(counter, windowLength) + 1
-		require.NoError(t, leader.Scan(fmt.Appendf(nil, "r%d", writer), fmt.Appendf(nil, "r%d", writer+1), func(key, value []byte) bool {
+		if err := leader.Scan(fmt.Appendf(nil, "r%d", writer), fmt.Appendf(nil, "r%d", writer+1), func(key, value []byte) bool {
 			expectedKey, expectedValue := buildRecord(writer, next)
 			require.Equal(t, string(expectedKey), string(key))
 			require.True(t, bytes.Equal(expectedValue, value), "value of key %q", key)
 			next++
 			return true
-		}))
+		}); err != nil {
+			return err
+		}
 		require.Equal(t, counter+1, next, "records of writer %d", writer)
 	}
+	return nil
 }
