@@ -43,6 +43,8 @@ in the batch of that change. A reader takes the live record if it is older than 
 - "More parallel clones shorten the creation." With 25,000 open files, 1,024 at once took as long as 128, and only filled the queues of the writers.
 - The first test of a reader under an old layout passed without the data server's check, because the Go client also asks the MDS when a reply names a newer write.
   A copy or a truncate names no write, so the check stays, and has a test of its own.
+- "No repair can improve a clone whose source is damaged." An offline mirror of the live file could, but it has no clone, so the snapshot lost a block that the live file
+  got back. A damaged clone now counts only if every mirror that may have the block was cloned.
 - The first wait for a clone ran before a request had joined the file's waiters, so requests would have lost their order. It now waits among them.
 
 ## Restore and replicate

@@ -8,6 +8,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -99,4 +100,23 @@ func TestSnapshotReaderMissesALaterOverwriteOfTheSharedObjects(t *testing.T) {
 	_, err = reader.ReadAt(actual, offset)
 	require.NoError(t, err)
 	harness.RequireEqualBytes(t, content[offset:offset+len(actual)], actual, "a read under the earlier layout")
+}
+
+func TestSnapshotKeepsABlockThatOnlyAnOfflineMirrorHasIntact(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 3})
+	content := generateData(1, 16*object.BlockSize)
+	c.saveFiles(contentByPath{"/file": content})
+	c.WaitUntilVerified()
+	c.createSnapshot("first")
+	servers := c.listMirrorServers("/file")
+	c.applyToNodes(c.KillNode, servers[1])
+	c.corruptBlock(servers[0], content[object.BlockSize:][:object.BlockSize])
+
+	ctx, truncated := c.newContext(), make(chan error, 1)
+	go func() { truncated <- c.client.Truncate(ctx, "/file", 0) }()
+	require.Never(t, func() bool { return len(truncated) > 0 }, observationPeriod, observationPeriod/10, "the truncate must wait for the intact mirror")
+	c.startNodes(servers[1])
+	require.NoError(t, <-truncated)
+	c.requireIntact(contentByPath{"/.snapshot/first/file": content})
 }

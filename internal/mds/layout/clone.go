@@ -33,6 +33,7 @@ type fileClone struct {
 	staged      []recovery.Location
 	fences      []recovery.Fence
 	results     []recovery.FenceResult
+	outcome     recovery.CloneOutcome
 }
 
 // CloneFile gives the empty file target the content, size and times of source, without disturbing a writer of source.
@@ -47,7 +48,7 @@ func (m *Manager) CloneFile(ctx context.Context, source, target object.FileID) e
 	}
 	err := clone.copyContent(ctx)
 	if err == nil {
-		err = m.awaitCloneRedundancy(ctx, target)
+		err = clone.awaitRedundancy(ctx)
 	}
 	if errors.Is(err, recovery.ErrCloneFailed) {
 		return nfs4.ErrDelay
@@ -85,11 +86,11 @@ func (m *Manager) CopyFile(ctx context.Context, client clientstate.Key, source, 
 	return toStatus(err, nfs4.ErrDelay)
 }
 
-func (m *Manager) awaitCloneRedundancy(ctx context.Context, file object.FileID) error {
-	return m.UpdateFile(file, func(entry *filestate.Entry) error {
+func (c *fileClone) awaitRedundancy(ctx context.Context) error {
+	return c.UpdateFile(c.target, func(entry *filestate.Entry) error {
 		for {
-			err := m.retryUntilAvailable(ctx, entry, entry.File.CheckCloneRedundancy, nil)
-			if !errors.Is(err, recovery.ErrMustWait) || ctx.Err() != nil || !m.SleepUnlocked(entry, flushPollInterval) {
+			err := c.retryUntilAvailable(ctx, entry, func() error { return entry.File.CheckCloneRedundancy(c.outcome) }, nil)
+			if !errors.Is(err, recovery.ErrMustWait) || ctx.Err() != nil || !c.SleepUnlocked(entry, flushPollInterval) {
 				return err
 			}
 		}
@@ -161,8 +162,8 @@ func (c *fileClone) cloneObjects(ctx context.Context, source *filestate.Entry) e
 	return nil
 }
 
-func (c *fileClone) publishContent(target *filestate.Entry) error {
-	outcome, err := target.File.EvaluateClone(c.plan, c.fences, c.results, c.minCopyCount)
+func (c *fileClone) publishContent(target *filestate.Entry) (err error) {
+	c.outcome, err = target.File.EvaluateClone(c.plan, c.fences, c.results, c.minCopyCount)
 	if err != nil {
 		return err
 	}
@@ -171,7 +172,7 @@ func (c *fileClone) publishContent(target *filestate.Entry) error {
 			return err
 		}
 		inode.CopySize(&c.sourceInode)
-		target.File.CompleteClone(outcome)
+		target.File.CompleteClone(c.outcome)
 		return nil
 	})
 	return err

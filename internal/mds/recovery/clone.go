@@ -26,6 +26,8 @@ type ClonePlan struct {
 	// verified is the content that each clone must have, or nil if that is unknown.
 	verified *object.Status
 	epoch    object.Epoch
+	// omitsBlockSource means that a mirror outside sources may supply the blocks that are damaged on all of them.
+	omitsBlockSource bool
 }
 
 // PlanClone returns the plan for a clone of the first size bytes of the file.
@@ -44,7 +46,7 @@ func (t *mirrorTrust) PlanClone(size uint64) (ClonePlan, error) {
 		return plan, ErrMustWait
 	}
 	if size > 0 {
-		plan.sources = t.locateAll(sources)
+		plan.sources, plan.omitsBlockSource = t.locateAll(sources), t.MayHealDamage()
 	}
 	if !t.IsUnverified && t.Length <= size {
 		plan.verified = &object.Status{Length: t.Length, Digest: t.Digest}
@@ -87,12 +89,14 @@ func (p ClonePlan) isClone(result FenceResult) bool {
 	return p.verified == nil || result.Status.DamagedBlockCount > 0 || result.Status.HasSameContent(*p.verified)
 }
 
-// CloneOutcome describes the new objects of a clone. It is valid only until the target next changes.
+// CloneOutcome describes the new objects of a clone. Its mirrors are valid only until the target next changes.
 type CloneOutcome struct {
 	// complete are those of clones that have content.
 	clones, complete []*Mirror
 	// content is nil if all clones are damaged. Each may then have the only copy of some block.
 	content *object.Status
+	// omitsBlockSource means that a mirror of the source has no clone. No repair of the target can take damaged blocks from it.
+	omitsBlockSource bool
 }
 
 // EvaluateClone returns ErrCloneFailed unless fences have made identical objects in minCopyCount failure domains.
@@ -110,7 +114,8 @@ func (f *File) EvaluateClone(plan ClonePlan, fences []Fence, results []FenceResu
 			outcome.complete = append(outcome.complete, clone)
 		}
 	}
-	if outcome.content == nil {
+	outcome.omitsBlockSource = plan.omitsBlockSource || len(outcome.clones) < len(plan.sources)
+	if outcome.content == nil && !outcome.omitsBlockSource {
 		outcome.complete = outcome.clones
 	}
 	if len(f.Mirrors) > 0 || len(plan.sources) > 0 && f.countDomains(outcome.complete) < minCopyCount {
@@ -155,11 +160,14 @@ func (f *File) DropStagedObjects(staged []Location) {
 }
 
 // CheckCloneRedundancy returns nil once the file survives the loss of a failure domain, and ErrMustWait while its repair can lead there.
-func (f *File) CheckCloneRedundancy() error {
+// outcome is that of the file's CompleteClone.
+func (f *File) CheckCloneRedundancy(outcome CloneOutcome) error {
 	f.ObserveServers()
 	switch {
 	case len(f.Mirrors) == 0 || f.countDomains(f.selectMirrors((*Mirror).IsComplete)) >= MinimumMirrorCount && !f.IsUnverified:
 		return nil
+	case f.hasDamagedSource() && outcome.omitsBlockSource:
+		return ErrCloneFailed
 	case f.hasDamagedSource():
 		return nil // No repair can improve it.
 	case len(f.selectWitnessedMirrors()) == 0:
