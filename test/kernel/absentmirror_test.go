@@ -121,9 +121,10 @@ func (j *openJournal) crashAfterAppend(length int) (rollBackSurvivor func()) {
 	survivor, err := j.cluster.GetNode(j.survivingServer)
 	require.NoError(j.t, err)
 	imageDirectory := survivor.Directory + ".old"
-	j.applyToNodes(j.cluster.PauseNode, survivor.Name)
+	// A running metadata server would take a slow copy for an outage, and put the saved data on a third server.
+	j.applyToNodes(j.cluster.PauseNode, "mds0", survivor.Name)
 	require.NoError(j.t, os.CopyFS(imageDirectory, os.DirFS(survivor.Directory)))
-	j.applyToNodes(j.cluster.ResumeNode, survivor.Name)
+	j.applyToNodes(j.cluster.ResumeNode, survivor.Name, "mds0")
 	j.appendData(length)
 	j.killMetadataServer()
 	j.applyToNodes(j.cluster.KillNode, listServersExcept()...)
