@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -83,6 +85,9 @@ func (m *Manager) runCreation(request namespace.Snapshot) (namespace.Snapshot, e
 	case <-m.ctx.Done():
 		return namespace.Snapshot{}, context.Cause(m.ctx)
 	}
+	if err := checkCloneSupport(m.Registry.ListViews()); err != nil {
+		return namespace.Snapshot{}, err
+	}
 	if err := m.Files.LoadUncommittedFiles(); err != nil {
 		return namespace.Snapshot{}, err
 	}
@@ -99,6 +104,16 @@ func (m *Manager) runCreation(request namespace.Snapshot) (namespace.Snapshot, e
 	}
 	m.AwaitInvalidations()
 	return snapshot, nil
+}
+
+// checkCloneSupport fails if an online server cannot clone, because the writers of its files would wait for its upgrade.
+func checkCloneSupport(servers []*serverregistry.View) error {
+	for _, server := range servers {
+		if server.State == recovery.ServerUp && server.Health.IgnoresCloneSource {
+			return fmt.Errorf("%w: data server %s runs an earlier release; upgrade and restart it", namespace.ErrInvalidSnapshot, server.Name)
+		}
+	}
+	return nil
 }
 
 // captureWrittenFiles clones the files of snapshot id that had a writer when it began. Any later writer

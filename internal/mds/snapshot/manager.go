@@ -11,6 +11,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -19,6 +20,7 @@ type Config struct {
 	Namespace *namespace.Namespace
 	Files     *filestate.Table
 	Layouts   *layout.Manager
+	Registry  *serverregistry.Registry
 	// ReleaseFile deletes a file that has no link, unless it is open or retained. ReleaseClosedFile does so also during grace.
 	ReleaseFile, ReleaseClosedFile func(object.FileID)
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.

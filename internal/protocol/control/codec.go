@@ -142,6 +142,11 @@ func (v *ProbeReply) CodeXDR(c *xdr.Codec) {
 		xdr.Uint64(c, &v.DamageCount)
 		v.History.CodeXDR(c)
 	}
+	if c.HasMoreFields() {
+		xdr.Bool(c, &v.IgnoresCloneSource)
+	} else {
+		v.IgnoresCloneSource = true
+	}
 }
 
 func codeFence(c *xdr.Codec, v *object.Fence) {

@@ -109,6 +109,8 @@ type ProbeReply struct {
 	DamageCount uint64
 	// History is the latest position that the DS has persisted.
 	History HistoryPosition
+	// IgnoresCloneSource means that the DS runs a release without object.Fence.CloneSource.
+	IgnoresCloneSource bool
 }
 
 // SlowSyncLatency is the ProbeReply.SyncLatency above which a disk can be slow.
