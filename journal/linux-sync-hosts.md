@@ -41,12 +41,17 @@ A DS can make Linux report only `EIO`.
 The first design was withdrawn, because one forgotten mount option lost data without a fault.
 
 - An overwrite needs no quota.
+- A file that fills its quota is recalled during its LAYOUTCOMMIT, or after 250 ms without a write, so the next write gets `EDQUOT`. Without that recall,
+  `TestQuotaErrorsReachApplications` got `EIO`. It costs a file that is open with `O_RDWR` the 80 s of any recall. If it meets a new flush, it could cancel
+  the count of 0, so that flush is delayed, and counts as interrupted.
 - After a fault, `close` may have succeeded. Without an exemption, `linux/quota-keeps-interrupted-close` kept 8 KiB of 2 MiB. A host with `sync` can send the same requests,
   so one of them must lose. The first flush that extends the file is therefore exempt: one `write` with `sync`, instead of all writes for 80 s.
 - An interrupted flush has no LAYOUTCOMMIT. Its reservation now lasts until a mirror has shown what it stored, also through a later grant.
   A writer that needs the bytes causes that query, so it no longer [waits for a stopped mirror](concurrent-linux-writers-exceed-quota.md).
   It covers the longest mirror, which a repair can make the size. With the shortest, 2 of 65 rounds of `linux/eight-flushes-exceed-quota` exceeded the quota. The exemption was the wrong guess again.
 - An error status from the DS would also make Linux repeat the write. It was rejected, because each report would start a repair.
+- Granting no layout while less than 1 GiB is left would give `EDQUOT` for every flush below that size, and need no exemption. It was not built: the MDS would carry
+  all data of small quotas, and reaching that threshold would recall every writer.
 
 ## A false declaration
 

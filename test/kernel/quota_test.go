@@ -18,7 +18,7 @@ func TestQuotaErrorsReachApplications(t *testing.T) {
 		_, err := m.cluster.RunCommand("quota", "set", "/project", "--bytes", "1MiB")
 		require.NoError(t, err)
 		const writeScript = "dd if=/dev/urandom of=project/run/reads bs=64k count=1000 oflag=sync 2>&1 || true"
-		firstWriteOutput := m.runScript(writeScript)
+		require.Contains(t, m.runScript(writeScript), "Disk quota exceeded")
 		require.Contains(t, m.runScript("dd if=/dev/urandom of=project/more bs=4k count=1 2>&1 || true"), "Disk quota exceeded")
 
 		// The rename gives EXDEV, so mv copies the directory and then removes it.
@@ -26,13 +26,6 @@ func TestQuotaErrorsReachApplications(t *testing.T) {
 		// The file is a new one, because Linux can repeat the old error of project/more to its next writer.
 		require.Equal(t, "saved", m.runScript("echo saved >project/new && cat project/new"))
 		m.verifyAllFiles()
-
-		if !g.version.isRelayed {
-			// This is an expected failure, so a fix fails the test until the branch is removed.
-			require.Contains(t, firstWriteOutput, "Input/output error")
-			t.Skip("known issue: the first refused write of a host with layouts gives EIO, expected EDQUOT")
-		}
-		require.Contains(t, firstWriteOutput, "Disk quota exceeded")
 	})
 }
 

@@ -41,16 +41,45 @@ func withdrawLinuxSync(t *testing.T, c *harness.Cluster, file *harness.ScriptedF
 func TestQuotaFailsWriteOfSyncHostBeforeRecallAndRefusesOnlyGrowth(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, clustertest.Options{})
-	_, err := c.RunCommand("quota", "set", "/", "--bytes", "4KiB")
+	_, err := c.RunCommand("quota", "set", "/", "--bytes", strconv.Itoa(flushBytes+1))
 	require.NoError(t, err)
 	writer := c.NewScriptedLinuxClient("writer").CreateFile("output", generateData(1, flushBytes))
 	writer.DowngradeToWriteOnly()
-	require.Zero(t, writeByteInQuota(t, c, writer, flushBytes))
+	require.Zero(t, writeByteInQuota(t, c, writer, flushBytes+1))
 	writer.ReturnLayoutWithStatistics(flushBytes+1, flushBytes)
-	require.ErrorIs(t, writer.TryWriteThroughMDS(flushBytes, []byte("x")), nfs4.ErrDQuot)
+	require.ErrorIs(t, writer.TryWriteThroughMDS(flushBytes+1, []byte("x")), nfs4.ErrDQuot)
 	harness.WaitUntil(t, "the mark ends", func() bool { return c.GetStatus().InterruptedFlushCount == 0 })
 	require.Zero(t, c.GetStatus().LostFlushCount)
 	require.NoError(t, writer.TryWriteThroughMDS(0, []byte("x")))
+}
+
+// A data server could give the next write only EIO.
+func TestWriterThatFillsItsQuotaContinuesThroughMDS(t *testing.T) {
+	fillQuota := func(t *testing.T) (*harness.Cluster, *harness.ScriptedFile) {
+		t.Parallel()
+		c := harness.Start(t, clustertest.Options{})
+		_, err := c.RunCommand("quota", "set", "/", "--bytes", strconv.Itoa(flushBytes))
+		require.NoError(t, err)
+		writer := c.NewScriptedLinuxClient("writer").OpenFile("output")
+		writer.DowngradeToWriteOnly()
+		writer.GetLayout()
+		require.EqualValues(t, 1, writeByteInQuota(t, c, writer, flushBytes-1))
+		finishLinuxFlush(c, writer)
+		harness.WaitUntil(t, "the layout is recalled", writer.IsLayoutRecalled)
+		return c, writer
+	}
+	t.Run("the next flush follows the recall", func(t *testing.T) {
+		_, writer := fillQuota(t)
+		writer.ReturnLayoutWithStatistics(1, 1)
+		require.ErrorIs(t, writeUntilAnswered(t, writer, flushBytes, "x"), nfs4.ErrDQuot)
+		require.NoError(t, writeUntilAnswered(t, writer, 0, "x"))
+	})
+	t.Run("the recall cancels the flush of a close", func(t *testing.T) {
+		c, writer := fillQuota(t)
+		require.Equal(t, nfs3.ErrJukebox, c.WriteAsLinuxInQuota(writer.Mirrors[0], flushBytes, []byte("x")).Status)
+		writer.ReturnLayoutWithStatistics(2, 1)
+		require.NoError(t, writeUntilAnswered(t, writer, flushBytes, "x"))
+	})
 }
 
 func TestOverwriteOfWithdrawnHostNeedsNoQuota(t *testing.T) {

@@ -49,7 +49,7 @@ func (m *Manager) canBecomeIndirect(entry *filestate.Entry, layout *filestate.La
 		return false
 	}
 	grant := layout.LinuxGrant
-	needsReturn := layout.Returned != nil || layout.IsFlushExcluded || grant.Policy == object.FailAllWrites || entry.File.Intent.IsClosed
+	needsReturn := layout.Returned != nil || layout.IsFlushExcluded || grant.NeedsServerWrites() || entry.File.Intent.IsClosed
 	return !needsReturn && !grant.IsRepeated && !layout.MayBeShared && entry.File.Evidence == 0 && !mirrors.HasUnfinishedFlush()
 }
 

@@ -42,6 +42,8 @@ func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, 
 			file.SetSizeLimit(sizeLimit)
 			entry.ReservationCount++
 			return object.IndirectResult{Outcome: object.IndirectDone, Size: cmp.Or(sizeLimit, max(call.EndOffset, object.MaxLength))}
+		case errors.Is(err, syscall.EDQUOT) && isRecalledBeforeRefusal(entry):
+			return object.IndirectResult{Outcome: object.IndirectDelayed}
 		case errors.Is(err, syscall.EDQUOT):
 			m.recordQuotaRefusal(entry, call.EndOffset)
 			return object.IndirectResult{Outcome: object.IndirectFailed}
@@ -50,6 +52,14 @@ func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, 
 		}
 	}
 	return object.IndirectResult{Outcome: object.IndirectRefused}
+}
+
+// isRecalledBeforeRefusal reports whether the recall at a full quota has met a new flush. That recall can cancel
+// the reply with the error, so the flush must count as interrupted, not as failed.
+func isRecalledBeforeRefusal(entry *filestate.Entry) bool {
+	writer := entry.File.Intent.Client
+	grant := flushquery.FindLayoutGrant(entry, writer)
+	return grant != nil && grant.HasFilledQuota && entry.RefusedSize == 0 && entry.Layouts[writer].Returned != nil
 }
 
 // reserveSize returns a size limit that admits a write of client up to size, or EDQUOT, or EAGAIN.

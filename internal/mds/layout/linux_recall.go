@@ -6,7 +6,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // deferRecall recalls the Linux host that holds the intent when that is least likely to interrupt a flush.
@@ -25,7 +24,7 @@ func (m *Manager) deferRecall(entry *filestate.Entry) {
 
 func isRecallNeeded(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout) bool {
 	return entry.Layouts[writer] == layout && layout.HasWrite && entry.File.IsHeldBy(writer) &&
-		(entry.ChangeCount > 0 || layout.LinuxGrant.Policy == object.FailAllWrites)
+		(entry.ChangeCount > 0 || layout.LinuxGrant.NeedsServerWrites())
 }
 
 func (m *Manager) watchWriter(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout) {

@@ -138,6 +138,7 @@ func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 //
 // A recall could interrupt the last flush of a Linux host without sync, whose close would then succeed.
 // So its mirrors first fail its writes, and the recall follows an error or an idle period.
+// With linux-sync they fail only growth. A recall between two flushes lets the next one get EDQUOT instead of EIO.
 func (m *Manager) enforceQuota(entry *filestate.Entry) {
 	writer := entry.File.Intent.Client
 	layout := entry.Layouts[writer]
@@ -147,6 +148,11 @@ func (m *Manager) enforceQuota(entry *filestate.Entry) {
 	case layout != nil && layout.HasWrite && m.marks.HasSyncMounts(writer):
 		if grant := layout.LinuxGrant; m.Namespace.CheckWriteQuota(entry.File.ID) != nil {
 			m.StartTask(entry, func() { m.shrinkReservation(entry, grant) }) // Any further growth is then refused.
+			// The recall could interrupt a repetition, and so exempt one more flush.
+			if entry.Barrier.Repetitions[writer] == nil {
+				grant.HasFilledQuota = true
+				m.deferRecall(entry)
+			}
 		}
 	case layout == nil || entry.File.Intent.UsesWriteBack || m.checkWriteQuota(entry, writer) == nil:
 	case layout.LinuxGrant != nil && layout.HasWrite:

@@ -30,6 +30,8 @@ type Grant struct {
 	IsRepeated bool
 	// NeedsReservation means that the mirrors store no growth that the file's quota has not admitted.
 	NeedsReservation bool
+	// HasFilledQuota means that the file has grown to its quota's limit under the grant.
+	HasFilledQuota bool
 	// InheritedSizeLimit is the part of the file's reservation that covers the uncommitted writes of earlier grants.
 	InheritedSizeLimit uint64
 	// SettledSize is a size below which the mirrors have no pending hole.
@@ -39,6 +41,9 @@ type Grant struct {
 	// deferralStart is when a recall was first needed.
 	deferralStart time.Time
 }
+
+// NeedsServerWrites reports whether the host's further writes should go to the metadata server, because only it can give their error.
+func (g *Grant) NeedsServerWrites() bool { return g.HasFilledQuota || g.Policy == object.FailAllWrites }
 
 // IsRecallDue reports whether a needed recall should be sent now. It waits for an
 // idle writer, because an interrupted flush delays the file for much longer.
