@@ -64,14 +64,18 @@ func (m *Manager) displaceWriter(entry *filestate.Entry, writer clientstate.Key,
 // A program in fsync starts no flush, so a writer that syncs every write need not become idle.
 func (m *Manager) recallDuringCommit(entry *filestate.Entry, writer clientstate.Key) {
 	layout := entry.Layouts[writer]
-	if layout == nil || !layout.IsRecallDeferred {
+	switch {
+	case layout == nil:
 		return
+	case layout.IsRecallDeferred:
+		mirrors := m.flushes.QueryFlush(entry, layout.LinuxGrant)
+		if mirrors.HasUnfinishedFlush() || !isRecallNeeded(entry, writer, layout) {
+			return
+		}
+		m.displaceWriter(entry, writer, layout, mirrors)
+	case layout.LinuxGrant == nil || !layout.LinuxGrant.HasFilledQuota:
+		return // At a full quota, a recall that has just been sent must precede the next flush too.
 	}
-	mirrors := m.flushes.QueryFlush(entry, layout.LinuxGrant)
-	if mirrors.HasUnfinishedFlush() || !isRecallNeeded(entry, writer, layout) {
-		return
-	}
-	m.displaceWriter(entry, writer, layout, mirrors)
 	if layout.Returned == nil {
 		return
 	}
