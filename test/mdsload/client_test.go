@@ -21,11 +21,11 @@ const (
 	writeSize      = 4096
 )
 
-// receiptIssuer signs receipts as data servers do. Each has a higher sequence number than
-// all earlier ones, which is the most work for the MDS.
+// receiptIssuer signs receipts as data servers do. Each has the sequence number 1, because the MDS
+// regards a store as rolled back if a receipt exceeds the number in its probe reply.
 type receiptIssuer struct {
-	signer   *filehandle.Signer
-	sequence atomic.Uint64
+	signer     *filehandle.Signer
+	writeCount atomic.Uint64
 }
 
 func (i *receiptIssuer) encodeReceipts(devices []nfs4.DeviceID) []byte {
@@ -33,9 +33,9 @@ func (i *receiptIssuer) encodeReceipts(devices []nfs4.DeviceID) []byte {
 	for index, device := range devices {
 		store := object.StoreID(binary.BigEndian.Uint64(device[:8]))
 		boot := object.BootID(binary.BigEndian.Uint64(device[8:]))
-		receipts[index] = nfs4.Receipt{Device: device, Sequence: i.signer.SignSequence(store, boot, i.sequence.Add(1))}
+		receipts[index] = nfs4.Receipt{Device: device, Sequence: i.signer.SignSequence(store, boot, 1)}
 	}
-	return xdr.Marshal(&nfs4.CommitBody{Receipts: receipts, LastWrite: object.WritePosition{Epoch: 1, Count: i.sequence.Load()}})
+	return xdr.Marshal(&nfs4.CommitBody{Receipts: receipts, LastWrite: object.WritePosition{Epoch: 1, Count: i.writeCount.Add(1)}})
 }
 
 // loadClient is one session with its own directory.
