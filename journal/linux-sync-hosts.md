@@ -43,7 +43,8 @@ The first design was withdrawn, because one forgotten mount option lost data wit
 - An overwrite needs no quota.
 - A file that fills its quota is recalled during its LAYOUTCOMMIT, or after 250 ms without a write, so the next write gets `EDQUOT`. Without that recall,
   `TestQuotaErrorsReachApplications` got `EIO`. It costs a file that is open with `O_RDWR` the 80 s of any recall. If it meets a new flush, it could cancel
-  the count of 0, so that flush is delayed, and counts as interrupted.
+  the count of 0, so that flush is delayed, and counts as interrupted. On a mount with `sync`, 16 files were filled and written again after 0 to 2 s:
+  12 got `EDQUOT` and 4 `EIO`, against 16 `EIO` without the recall. The third release gave 12 `EDQUOT` and 3 `EIO`, and exceeded the quota once.
 - After a fault, `close` may have succeeded. Without an exemption, `linux/quota-keeps-interrupted-close` kept 8 KiB of 2 MiB. A host with `sync` can send the same requests,
   so one of them must lose. The first flush that extends the file is therefore exempt: one `write` with `sync`, instead of all writes for 80 s.
 - An interrupted flush has no LAYOUTCOMMIT. Its reservation now lasts until a mirror has shown what it stored, also through a later grant.
