@@ -25,3 +25,6 @@ One guest's `kworker` locked up 2 s into its boot, and the script failed after 6
 one that hung. `run-guest` now does both for all of them, and never repeats a test that has begun (`TestGuestBootsAgainOnlyBeforeItsTest`).
 `softlockup_panic` was rejected, because it would also end a guest that a script pauses. The lockup itself remains; we assume the emulator's
 [fault in patched code](guest-panic-fails-fuse-script.md).
+
+On an overloaded machine, another guest hung in its setup with RCU stalls: one processor had run 8 timer softirqs in 10 minutes. Such a stall counts
+as a lockup too, and `guest-init` sleeps once on each processor, so that a dead timer shows before the test. That fault was not reproduced.

@@ -34,6 +34,7 @@ func TestGuestBootsAgainOnlyBeforeItsTest(t *testing.T) {
 		{"lockup in the boot", "lock_up", 2, 0},
 		{"panic in the setup", "begin_setup", 2, 0},
 		{"lockup in the setup", "begin_setup; lock_up", 2, 0},
+		{"stall in the setup", "begin_setup; echo 'rcu: INFO: rcu_preempt detected stalls' >>$console; exec sleep 600", 2, 0},
 		{"timeout in the setup", "begin_setup; exit 124", 1, 124},
 		{"error in the setup", "begin_setup; echo 3 >$result/status", 1, 3},
 		{"panic in the test", "end_setup", 1, 125},
