@@ -100,3 +100,39 @@ func TestReplicateResumesAfterKillAndFurtherChanges(t *testing.T) {
 		require.Equal(t, keptInode, statFile(t, filepath.Join(directory, kept)).Ino)
 	}
 }
+
+func TestReplicateRefusesForeignChangesAfterAnInterruptedRun(t *testing.T) {
+	c, second := startCluster(t, clustertest.Options{MountCount: 1}), startSerialCluster(t, clustertest.Options{MountCount: 1})
+	directory, arguments := second.getPath(0, "replica"), []string{"mirrorfs:/replica", "--destination-cluster", second.Directory()}
+	runScriptIn(t, c.getPath(0), "mkdir project; cd project; echo 1 >kept; echo 1 >changed; echo 1 >old")
+	c.replicateProject(arguments...)
+	runScriptIn(t, c.getPath(0, "project"), "mv old new; touch -d @1 new; head -c 2M /dev/urandom >large")
+	c.WaitUntilVerified()
+	slow := startProgram(t, clustertest.GetExecutable(t), append([]string{"replicate", "--cluster", c.Directory(), "--bandwidth-limit", "1KiB", "/project"}, arguments...)...)
+	waitUntil(t, "the renamed file has both names", func() bool {
+		_, err := os.Stat(directory + "/new")
+		return err == nil
+	})
+	slow.kill()
+
+	writeFile(t, c.getPath(0, "project/changed"), "2\n")
+	for _, name := range []string{"kept", "changed"} {
+		runScriptIn(t, directory, "cp -a "+name+" ../saved; echo 3 >"+name)
+		_, err := c.RunCommand(append([]string{"replicate", "/project"}, arguments...)...)
+		require.ErrorContains(t, err, name+" is not the file that it wrote")
+		require.Equal(t, "3\n", readFile(t, filepath.Join(directory, name)))
+		runScriptIn(t, directory, "mv ../saved "+name)
+	}
+	c.replicateProject(arguments...)
+	c.requireReplica(directory)
+}
+
+// This is an open issue: both names should have a link count of 2.
+func TestReplicateSeparatesAHardLinkedSymbolicLinkThatMovesIntoTheTree(t *testing.T) {
+	c, directory := startCluster(t, clustertest.Options{MountCount: 1}), t.TempDir()
+	runScriptIn(t, c.getPath(0), "mkdir project outside; ln -s target project/first; ln -P project/first outside/second")
+	c.replicateProject(directory)
+	runScriptIn(t, c.getPath(0), "mv outside project/moved")
+	c.replicateProject(directory)
+	require.Equal(t, "1 target\n1 target\n", runScriptIn(t, directory, `find first moved/second -printf '%n %l\n'`))
+}

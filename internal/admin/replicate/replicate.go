@@ -147,7 +147,7 @@ func (r *Run) planUpdate(ctx context.Context) error {
 		}
 	}
 	var err error
-	if replica.IsComplete && r.destination.Snapshots != nil {
+	if len(states) > 0 && r.destination.Snapshots != nil {
 		replica.SuspectPaths, err = r.listDestinationChanges(ctx)
 	}
 	if err == nil {

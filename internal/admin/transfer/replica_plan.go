@@ -50,6 +50,8 @@ type replicaNode struct {
 	source, target entry
 	// hasContent means that target is a regular file with the content of source.
 	hasContent bool
+	// hasUnknownTime means that target is a regular file, and no state has its size and mtime at this path.
+	hasUnknownTime bool
 	// isLinkSource means that a new name is linked to this one or to one below it, which must stay until then.
 	isLinkSource bool
 	// temporaries has the files that an interrupted update has left in this directory.
@@ -77,7 +79,12 @@ type replicaFile struct {
 func PlanReplica(ctx context.Context, replica Replica) (*ReplicaPlan, error) {
 	p := &ReplicaPlan{Replica: replica, nodeByPath: map[string]*replicaNode{}}
 	for _, suspectPath := range append(replica.SuspectPaths, "") {
-		p.addNode(suspectPath)
+		// checkNames finds the temporary files of an interrupted update.
+		if !p.isTemporaryName(path.Base(suspectPath)) {
+			p.addNode(suspectPath)
+		} else {
+			p.addNode(strings.TrimSuffix(path.Dir(suspectPath), "/"))
+		}
 	}
 	for changedPath, change := range replica.ChangeByPath {
 		p.addNode(changedPath).change = change
@@ -87,8 +94,15 @@ func PlanReplica(ctx context.Context, replica Replica) (*ReplicaPlan, error) {
 			return nil, err
 		}
 	}
+	if err := p.checkUnknownTimes(ctx); err != nil {
+		return nil, err
+	}
 	p.groupFiles()
 	return p, nil
+}
+
+func (p *ReplicaPlan) isTemporaryName(name string) bool {
+	return strings.HasPrefix(name, temporaryPrefix) && !p.IsComplete && len(p.States) > 0
 }
 
 // applyInParallel returns the first error of apply.
@@ -150,8 +164,8 @@ func (p *ReplicaPlan) inspectNode(ctx context.Context, node *replicaNode) (err e
 	}
 	var hasKnownType, hasKnownTime, mayBeOutdated bool
 	for index, state := range p.States {
-		earlier, err := statTarget(ctx, state.appendPath(node.path), false)
-		if err != nil && !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, syscall.ELOOP) {
+		earlier, err := statInState(ctx, state, node.path)
+		if err != nil {
 			return err
 		}
 		if earlier.info != nil && earlier.info.Mode().Type() == node.target.info.Mode().Type() {
@@ -164,9 +178,43 @@ func (p *ReplicaPlan) inspectNode(ctx context.Context, node *replicaNode) (err e
 	switch {
 	case node.target.isDirectory() && !hasKnownTime && (hasKnownType || node.parent == nil):
 		return p.checkNames(ctx, node)
-	// An interrupted update may have changed the mtime through another name.
-	case !hasKnownType, !hasKnownTime && p.IsComplete:
-		return fmt.Errorf("%w: %s is not the file that it wrote", ErrReplicaChanged, node.target.Path)
+	case !hasKnownType, !hasKnownTime && (p.IsComplete || node.change == nil):
+		return node.makeForeignFileError()
+	}
+	node.hasUnknownTime = !hasKnownTime && node.target.info.Mode().IsRegular()
+	return nil
+}
+
+func (n *replicaNode) makeForeignFileError() error {
+	return fmt.Errorf("%w: %s is not the file that it wrote", ErrReplicaChanged, n.target.Path)
+}
+
+// statInState returns an entry without info if state has no file at filePath.
+func statInState(ctx context.Context, state Location, filePath string) (entry, error) {
+	file, err := statTarget(ctx, state.appendPath(filePath), false)
+	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP) {
+		return entry{}, nil
+	}
+	return file, err
+}
+
+// checkUnknownTimes accepts a file to which an interrupted update has given the mtime of another of its names.
+// That name is among the changed paths.
+func (p *ReplicaPlan) checkUnknownTimes(ctx context.Context) error {
+	unknown := slices.DeleteFunc(slices.Concat(p.levels...), func(node *replicaNode) bool { return !node.hasUnknownTime })
+	for changedPath := range p.ChangeByPath {
+		for index := 0; index < len(p.States) && len(unknown) > 0; index++ {
+			earlier, err := statInState(ctx, p.States[index], changedPath)
+			if err != nil {
+				return err
+			}
+			if earlier.info != nil && earlier.info.Mode().IsRegular() {
+				unknown = slices.DeleteFunc(unknown, func(node *replicaNode) bool { return hasSizeAndTimeOf(node.target.info, earlier.info) })
+			}
+		}
+	}
+	if len(unknown) > 0 {
+		return unknown[0].makeForeignFileError()
 	}
 	return nil
 }
@@ -203,7 +251,7 @@ func (p *ReplicaPlan) checkNames(ctx context.Context, node *replicaNode) error {
 		switch _, isKnown := isRequiredByName[info.Name()]; {
 		case isKnown:
 			delete(isRequiredByName, info.Name())
-		case strings.HasPrefix(info.Name(), temporaryPrefix) && !p.IsComplete && len(p.States) > 0:
+		case p.isTemporaryName(info.Name()):
 			node.temporaries = append(node.temporaries, child)
 		default:
 			return fmt.Errorf("%w: it did not write %s", ErrReplicaChanged, child.Path)
