@@ -31,10 +31,17 @@ var (
 type durationValue struct{ pflag.Value }
 
 func (d durationValue) Set(text string) error {
-	if d.Value.Set(durationTermPattern.ReplaceAllStringFunc(strings.TrimSpace(text), convertDurationTerm)) != nil {
-		return errors.New("expected a duration such as 250ms, 90s, 10 min, 1h30m or 14d")
+	if d.Value.Set(convertDuration(text)) != nil {
+		return errInvalidDuration
 	}
 	return nil
+}
+
+var errInvalidDuration = errors.New("expected a duration such as 250ms, 90s, 10 min, 1h30m or 14d")
+
+// convertDuration rewrites text for time.ParseDuration.
+func convertDuration(text string) string {
+	return durationTermPattern.ReplaceAllStringFunc(strings.TrimSpace(text), convertDurationTerm)
 }
 
 // convertDurationTerm rewrites a number and its unit for time.ParseDuration, which reports any error.

@@ -85,6 +85,7 @@ func newRootCommand() *cobra.Command {
 		newMemberCommand(global),
 		newQuotaCommand(global),
 		newTrashCommand(global),
+		newAuditCommand(global),
 		newSnapshotCommand(global),
 		newReplicateCommand(global),
 		newRotateKeyCommand(global),

@@ -92,7 +92,7 @@ func (g *globalFlags) runWithTrashPath(run func(*cobra.Command, *admin.Client, s
 func parseTrashPath(argument string) (string, error) {
 	remotePath := toRemotePath(argument)
 	if slices.Contains(strings.Split(remotePath, "/"), "..") {
-		return "", fmt.Errorf(`path %q has a ".." component, expected none in a trash command`, argument)
+		return "", fmt.Errorf(`path %q has a ".." component, expected none in this command`, argument)
 	}
 	return path.Clean(remotePath), nil
 }

@@ -14,6 +14,7 @@ import (
 // ErrBadRequest or ErrUnavailable reaches the caller with that cause. No call
 // waits for a copy, and a call may be repeated if its reply is lost.
 type Backend interface {
+	Audit
 	Exports
 	Hosts
 	Members

@@ -192,6 +192,7 @@ func sendRequest(ctx context.Context, httpClient *http.Client, address, path str
 		return nil, fmt.Errorf("metadata server address %q: %w", address, err)
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
+	httpRequest.Header.Set(actorHeader, formatActor())
 	response, err := httpClient.Do(httpRequest)
 	if err != nil {
 		return nil, classifyTransportError(address, err)

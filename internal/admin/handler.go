@@ -66,7 +66,8 @@ func NewHandler(backend Backend) http.Handler {
 	registerSnapshots(mux, backend)
 	registerStopChecks(mux, backend)
 	registerTrash(mux, backend)
-	return mux
+	registerAudit(mux, backend)
+	return attachActors(mux)
 }
 
 // NewLeaderlessHandler is NewHandler for a member whose election is blocked. Each

@@ -39,8 +39,8 @@ func newOperatorServer(s *service) *operatorServer {
 		Store:   s.store, Leader: s.leader, Registry: s.registry, Sessions: s.sessions, Namespace: s.namespace,
 		Files: s.files, Repairs: s.repairs, Layouts: s.layouts, GetLatencies: s.nfs.GetLatencies, Trash: s.trash, Snapshots: s.snapshots,
 		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(), Exports: s.exports, Key: s.config.Key,
-		IsMetadataFull: &s.nfs.IsMetadataFull,
-		Usage:          &accounting.Sampler{Ledger: s.nfs.GetLedger(), TakeServerReports: s.registry.TakeUsageReports},
+		IsMetadataFull: &s.nfs.IsMetadataFull, AuditLog: s.nfs.GetAuditLog(), DiscardClientCaches: s.nfs.DiscardClientCaches,
+		Usage: &accounting.Sampler{Ledger: s.nfs.GetLedger(), TakeServerReports: s.registry.TakeUsageReports},
 	}
 	if s.config.History != nil {
 		backend.EncodeHistory = s.config.History.EncodeHistory
@@ -48,7 +48,9 @@ func newOperatorServer(s *service) *operatorServer {
 	return &operatorServer{newHTTPServer(s.ctx, &s.config), backend}
 }
 
-func (o *operatorServer) run() { o.serveCalls(admin.NewHandler(o.backend)) }
+func (o *operatorServer) run() {
+	o.serveCalls(admin.NewHandler(operator.AuditedBackend{Backend: o.backend}))
+}
 
 // serveCalls returns when the context of the server has ended.
 func (s *httpServer) serveCalls(handler http.Handler) {

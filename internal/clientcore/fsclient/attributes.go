@@ -35,6 +35,7 @@ type Attributes struct {
 
 	acls                acl.Extension
 	hasUnfinishedWrites bool
+	isAudited           bool
 }
 
 // AttributeUpdate lists attributes to change. A nil field stays unchanged.
@@ -134,7 +135,7 @@ func (i *fileInfo) Sys() any           { return &i.attributes }
 var getAttributesArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(
 	nfs4.AttrType, nfs4.AttrChange, nfs4.AttrSize, nfs4.AttrFileHandle, nfs4.AttrFileID,
 	nfs4.AttrMode, nfs4.AttrLinkCount, nfs4.AttrOwner, nfs4.AttrOwnerGroup, nfs4.AttrRawDevice,
-	nfs4.AttrSpaceUsed, nfs4.AttrTimeAccess, nfs4.AttrTimeMetadata, nfs4.AttrTimeModify, nfs4.AttrACLExtension,
+	nfs4.AttrSpaceUsed, nfs4.AttrTimeAccess, nfs4.AttrTimeMetadata, nfs4.AttrTimeModify, nfs4.AttrACLExtension, nfs4.AttrIsAudited,
 )}
 
 // getIdentityArgs requests enough to describe a deleted file. The server never delays these attributes.
@@ -161,6 +162,7 @@ func decodeAttributes(wire *nfs4.Attributes) Attributes {
 		acls:        wire.ACLExtension,
 
 		hasUnfinishedWrites: wire.HasUnfinishedWrites,
+		isAudited:           wire.IsAudited,
 	}
 }
 

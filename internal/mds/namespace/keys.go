@@ -43,6 +43,8 @@ const (
 	unfinishedCloneKeyPrefix = "nK" // ID of a content file -> nothing
 	versionIDSpaceKey        = "nV"
 
+	auditRootKeyPrefix = "nL" // directory ID -> nothing
+
 	// fileKeyLength is the length of a table byte and a file ID.
 	fileKeyLength = 9
 )

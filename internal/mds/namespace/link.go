@@ -182,6 +182,9 @@ func (t *transaction) decrementLinkCount(file *Inode, directory object.FileID, n
 	switch {
 	case file.entryCount > 0, file.Type == TypeDirectory && t.snapshots.hasTree(file.ID):
 		return 0, syscall.ENOTEMPTY
+	case t.namespace.GetAuditRoots()[file.ID]:
+		// A new directory at its path would not be audited.
+		return 0, syscall.ENOTEMPTY
 	case file.Type == TypeDirectory, file.Type != TypeRegular && file.LinkCount == 1:
 		return 0, t.deleteInode(file)
 	}

@@ -59,7 +59,7 @@ type ChangeInfo struct {
 
 // BatchHook adds the caller's records to the batch of an operation that is certain to succeed.
 // file is the inode that the operation acts on. A hook runs under inode locks and must not call
-// the Namespace. It may be nil.
+// the Namespace, except IsAudited and DescribePath. It may be nil.
 type BatchHook func(batch *metastore.Batch, file object.FileID)
 
 // Namespace is the file tree for one leadership term. It is safe for concurrent use.
@@ -79,6 +79,7 @@ type Namespace struct {
 	fileCounter  *metastore.Counter
 	quotas       quotaTable
 	trash        trashTable
+	audit        auditTable
 	renames      renameLog
 	invalidate   atomic.Pointer[InvalidateFunc]
 	snapshots    atomic.Pointer[snapshotTable]
@@ -126,7 +127,7 @@ func New(leader *metastore.Leader, config Config) (*Namespace, error) {
 	capacity := cmp.Or(config.CacheCapacity, defaultCacheCapacity)
 	n.cache.initialize(capacity)
 	n.names.Store(newNameFilter(capacity * filterWordsPerInode))
-	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.quotas.load(leader), n.loadTrash(), n.loadSnapshots()); err != nil {
+	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.quotas.load(leader), n.loadTrash(), n.loadSnapshots(), n.loadAuditRoots()); err != nil {
 		return nil, err
 	}
 	if n.fileCounter, err = leader.LoadCounter([]byte(fileCountKey)); err != nil {

@@ -44,6 +44,7 @@ func (n *Namespace) moveEntry(caller Credentials, source, target Location, isExc
 	}
 	n.directoryMoveMutex.Lock()
 	defer n.directoryMoveMutex.Unlock()
+	defer n.audit.moveCount.Add(1)
 	ancestors, err := n.ListAncestors(target.Directory)
 	if err != nil {
 		return RenameResult{}, err

@@ -285,7 +285,7 @@ func (c *compound) executeFrom(firstIndex int) {
 		if status == nfs4.OK {
 			var err error
 			c.attributeOperation(op.args)
-			result, err = c.executeOperation(op.args)
+			result, err = c.executeAuditedOperation(op.args)
 			status = c.explainStaleName(op.opcode, c.toStatus(op.opcode, err))
 			c.extendScope(op, status)
 			if status == nfs4.OK {

@@ -62,7 +62,7 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 		Umask:         decoded.umask,
 		Device:        namespace.Device(args.Device),
 		SymlinkTarget: args.LinkTarget,
-	}, c.addReplayRecord)
+	}, c.recordChange)
 	if err != nil {
 		return nil, toDirectoryError(err)
 	}
@@ -83,7 +83,7 @@ func (c *compound) createRegularFile(
 	request := namespace.CreateRequest{Type: namespace.TypeRegular, Attributes: decoded.changes, Umask: decoded.umask, Verifier: verifier}
 	location := namespace.Location{Directory: directory, Name: name}
 	defer c.sillyRenames.ExcludeRenames(c.client, location)()
-	inode, directoryChange, err := c.namespace.Create(c.credentials, directory, name, request, c.addReplayRecord)
+	inode, directoryChange, err := c.namespace.Create(c.credentials, directory, name, request, c.recordChange)
 	if err != nil {
 		return inode, change, attributesSet, err
 	}
@@ -119,7 +119,7 @@ func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
 	}
 	location := namespace.Location{Directory: directory, Name: args.Name}
 	defer c.sillyRenames.ExcludeRenames(c.client, location)()
-	change, err := c.namespace.Link(c.credentials, file, directory, args.Name, c.addReplayRecord)
+	change, err := c.namespace.Link(c.credentials, file, directory, args.Name, c.recordChange)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +166,7 @@ func (c *compound) removeName(location namespace.Location) (namespace.RemoveResu
 	if err != nil {
 		return namespace.RemoveResult{}, err
 	}
-	return c.namespace.RemoveOfType(c.credentials, location, expectedType, c.addReplayRecord)
+	return c.namespace.RemoveOfType(c.credentials, location, expectedType, c.recordChange)
 }
 
 func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, error) {
@@ -195,7 +195,7 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 		rename = c.namespace.RenameExclusive
 	}
 	finishTracking := c.trackSillyRename(source, target)
-	result, err := rename(c.credentials, source, target, c.addReplayRecord)
+	result, err := rename(c.credentials, source, target, c.recordChange)
 	finishTracking(err)
 	if errors.Is(err, namespace.ErrTypeMismatch) {
 		return nil, nfs4.ErrExist // RFC 8881 section 18.26.3

@@ -66,8 +66,11 @@ func (c *compound) initializeAttributes(attributes *nfs4.Attributes, requested n
 	}
 	*attributes = constantAttributes
 	supported := c.getSupportedAttributes()
+	if !c.hasAuditedTrees() {
+		requested = requested.Subtract(nfs4.NewBitmap(nfs4.AttrIsAudited))
+	}
 	attributes.Mask = requested.Intersect(supported)
-	attributes.SupportedAttributes = supported.Subtract(privateACLAttributes).Subtract(nfs4.NewBitmap(nfs4.AttrHasUnfinishedWrites))
+	attributes.SupportedAttributes = supported.Subtract(privateACLAttributes).Subtract(nfs4.NewBitmap(nfs4.AttrHasUnfinishedWrites, nfs4.AttrIsAudited))
 	attributes.SupportedExclusiveCreate = writableAttributes.Intersect(attributes.SupportedAttributes)
 	if requested.Has(nfs4.AttrSupportedAttributes) && c.profile.Has(clientstate.UsesKernelLayoutDriver) {
 		attributes.SupportedAttributes.Set(nfs4.AttrMDSThreshold)
@@ -112,6 +115,7 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 	attributes.TimeMetadata = nfs4.NewTime(inode.ChangeTime)
 	attributes.TimeModify = nfs4.NewTime(inode.ModifyTime)
 	attributes.ACLExtension = inode.ACLs
+	attributes.IsAudited = attributes.Mask.Has(nfs4.AttrIsAudited) && c.namespace.IsAudited(inode.ID)
 	if attributes.Mask.Has(nfs4.AttrACL) {
 		attributes.ACL = inode.ACLs.EncodeNFS4(inode.Mode, inode.Type == namespace.TypeDirectory)
 	}

@@ -36,7 +36,7 @@ func (c *compound) trackSillyRename(source, target namespace.Location) (finish f
 		}
 		// An error means that the file is closed, or that another one has taken its name. Either is the later change.
 		if inode, err := c.namespace.Lookup(c.credentials, target.Directory, rename.TemporaryName); err == nil {
-			_, _ = c.namespace.Link(c.credentials, inode.ID, target.Directory, target.Name, nil)
+			_, _ = c.namespace.Link(c.credentials, inode.ID, target.Directory, target.Name, c.newLinkHook(target))
 		}
 	}
 }

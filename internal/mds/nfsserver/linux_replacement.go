@@ -36,7 +36,7 @@ func (c *compound) linkReplacedFile(source, target namespace.Location) (change n
 	if !isReplacement || c.namespace.CheckUnlink(c.credentials, source.Directory, &inode) != nil {
 		return change, false
 	}
-	linkChange, err := c.namespace.Link(c.credentials, inode.ID, target.Directory, target.Name, c.addReplayRecord)
+	linkChange, err := c.namespace.Link(c.credentials, inode.ID, target.Directory, target.Name, c.recordChange)
 	if err != nil {
 		return change, false
 	}

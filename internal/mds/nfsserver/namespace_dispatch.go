@@ -57,6 +57,8 @@ func (c *compound) executeNamespaceOperation(args nfs4.Args) (xdr.Value, error) 
 		return c.executeListXattrs(args)
 	case *nfs4.RemoveXattrArgs:
 		return c.executeRemoveXattr(args)
+	case *nfs4.ReportDenialArgs:
+		return nil, c.checkDenialReport(args)
 	default:
 		return nil, nfs4.ErrNotSupp
 	}

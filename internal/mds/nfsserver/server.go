@@ -16,6 +16,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/usergroups"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/audit"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/cachelease"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/attributebarrier"
@@ -75,6 +76,7 @@ type Server struct {
 	logger             *slog.Logger
 	latencies          requestLatencies
 	ledger             *accounting.Ledger
+	auditLog           *audit.Log
 	groups             usergroups.Resolver
 	sillyRenames       sillyrename.Table
 	nameHistory        *namecache.History
@@ -111,6 +113,9 @@ func New(config Config) (*Server, error) {
 	if err := s.undeliveredGrants.loadRecords(config.Leader, config.Sessions.IsInGrace); err != nil {
 		return nil, err
 	}
+	if s.auditLog, err = audit.Open(config.Leader); err != nil {
+		return nil, err
+	}
 	s.opens, err = openstate.New(config.Leader, config.Sessions, config.Namespace, openObserver{config.Layouts, s})
 	if err != nil {
 		return nil, err
@@ -145,6 +150,11 @@ func (s *Server) Run(ctx context.Context) {
 		runPeriodically(ctx, cachelease.PushRetryInterval, func() { s.pusher.RetryFailedPushes(s.sessions.HasClient) })
 	})
 	tasks.Go(func() { runPeriodically(ctx, accounting.SweepInterval, s.ledger.RemoveFormerClients) })
+	tasks.Go(func() {
+		runPeriodically(ctx, audit.MaintenanceInterval, func() {
+			s.logFailure("delete expired audit entries", s.auditLog.MaintainEntries(ctx, time.Now(), !s.IsMetadataFull.Load()))
+		})
+	})
 	runPeriodically(ctx, session.TickInterval, func() { s.sessions.Tick(time.Now()) })
 }
 

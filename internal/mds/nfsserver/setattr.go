@@ -138,7 +138,7 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 	// The commit of an earlier write would clear a set-ID bit, and a later write under the same layout would keep it.
 	setsSetIDBit := changes.Mode != nil && *changes.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0
 	if inode.Type != namespace.TypeRegular || size == nil && !hasExplicitModifyTime && !setsSetIDBit {
-		_, err := c.namespace.SetAttributes(c.credentials, file, changes, c.addReplayRecord)
+		_, err := c.namespace.SetAttributes(c.credentials, file, changes, c.recordAttributeChange)
 		return err
 	}
 	// This check keeps a caller without permission from causing a recall. ApplyAttributes repeats it
@@ -158,7 +158,7 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 			return err
 		}
 	}
-	_, err = c.layouts.SetAttributes(ctx, c.client, file, size, c.addReplayRecord, func(inode *namespace.Inode) error {
+	_, err = c.layouts.SetAttributes(ctx, c.client, file, size, c.recordAttributeChange, func(inode *namespace.Inode) error {
 		err := c.namespace.ApplyAttributes(c.credentials, inode, changes)
 		if err == nil && size != nil && *size < inode.Size {
 			inode.WasShortened = true

@@ -13,6 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/audit"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/exporttable"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
@@ -51,6 +52,9 @@ type Backend struct {
 	Opens            *openstate.Table
 	Trash            *trash.Collector
 	Snapshots        *snapshot.Manager
+	AuditLog         *audit.Log
+	// DiscardClientCaches returns once no client reuses an earlier open.
+	DiscardClientCaches func()
 	// EncodeHistory is nil if this member records no history.
 	EncodeHistory func() (json.RawMessage, error)
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.

@@ -41,6 +41,13 @@ const (
 	PrefixExpiredOpens      Prefix = 'O' // client: the files that it had open when its lease expired
 )
 
+// The records of the audit log.
+const (
+	PrefixAuditEntry     Prefix = 'A' // position: an entry
+	PrefixAuditCommand   Prefix = 'B' // start of the term, serial, index: an entry of an operator command in progress
+	PrefixAuditRetention Prefix = 'D' // no field: the retention, and the latest expired entry
+)
+
 // The records of NFS clients, whose packages define their keys.
 const (
 	PrefixClient      Prefix = 'c' // a client that may reclaim

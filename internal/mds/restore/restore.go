@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/audit"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
@@ -147,6 +148,11 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 	if err := deleteClientRecords(leader); err != nil {
 		return Summary{}, err
 	}
+	auditLog, err := audit.Open(leader)
+	if err != nil {
+		return Summary{}, err
+	}
+	auditLog.RecordGap("the metadata was restored, so the entries that followed its backup are lost")
 	return walk.summary, leader.WaitDurable(ctx)
 }
 

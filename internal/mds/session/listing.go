@@ -33,6 +33,14 @@ func (m *Manager) GetOwnerID(key clientstate.Key) string {
 	return ""
 }
 
+// GetName returns a client's name for operators, which is empty if the client is unknown.
+func (m *Manager) GetName(key clientstate.Key) string {
+	if c := m.findClient(key); c != nil {
+		return c.formatName()
+	}
+	return ""
+}
+
 // GetHost returns a client's address, which is invalid if the client is unknown.
 func (m *Manager) GetHost(key clientstate.Key) netip.Addr {
 	if c := m.findClient(key); c != nil {

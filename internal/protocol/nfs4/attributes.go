@@ -64,6 +64,8 @@ const (
 	AttrACLExtension = 120
 	AttrAccessACL    = 121
 	AttrDefaultACL   = 122
+	// AttrIsAudited is private. It asks a mount for REPORT_DENIAL, and is absent while no tree is audited.
+	AttrIsAudited = 124
 	// AttrHasUnfinishedWrites is private. It is true in a READDIR entry whose size and mtime may lack writes for which a GETATTR would wait.
 	AttrHasUnfinishedWrites = 125
 	// AttrProvisionalSize is private, and has no value. In a GETATTR it accepts a size without a Linux host's unfinished writes.
@@ -86,7 +88,7 @@ var KnownAttributes = NewBitmap(
 	AttrTimeAccessSet, AttrTimeDelta, AttrTimeMetadata, AttrTimeModify,
 	AttrTimeModifySet, AttrMountedOnFileID, AttrFSLayoutTypes, AttrLayoutBlockSize,
 	AttrSupportedExclusiveCreate, AttrChangeAttributeType, AttrXattrSupport,
-	AttrACL, AttrModeUmask, AttrACLExtension, AttrAccessACL, AttrDefaultACL, AttrHasUnfinishedWrites,
+	AttrACL, AttrModeUmask, AttrACLExtension, AttrAccessACL, AttrDefaultACL, AttrHasUnfinishedWrites, AttrIsAudited,
 )
 
 // WriteOnlyAttributes is the set of attributes that can be set but not read.
@@ -172,6 +174,7 @@ type Attributes struct {
 	ModeUmask                ModeUmask
 	XattrSupport             bool
 	HasUnfinishedWrites      bool
+	IsAudited                bool
 	ACLExtension             acl.Extension
 	// AccessACL and DefaultACL are results of acl.ACL.EncodeXattr.
 	AccessACL, DefaultACL string
@@ -306,6 +309,8 @@ func (v *Attributes) codeAttribute(c *xdr.Codec, number uint32) {
 	case AttrModeUmask:
 		xdr.Uint32(c, &v.ModeUmask.Mode)
 		xdr.Uint32(c, &v.ModeUmask.Umask)
+	case AttrIsAudited:
+		xdr.Bool(c, &v.IsAudited)
 	case AttrHasUnfinishedWrites:
 		xdr.Bool(c, &v.HasUnfinishedWrites)
 	case AttrACLExtension:

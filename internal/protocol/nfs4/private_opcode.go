@@ -24,6 +24,8 @@ const (
 	OpCommitSuperseded Opcode = 0x4d460023
 	// OpGetCommitLayout is a LAYOUTGET with LayoutGetArgs.IsForCommit.
 	OpGetCommitLayout Opcode = 0x4d460030
+	// OpReportDenial adds an entry to the audit log.
+	OpReportDenial Opcode = 0x4d460040
 )
 
 var (
@@ -34,6 +36,7 @@ var (
 		OpRenameExclusive:  {"RENAME_EXCLUSIVE", func() Args { return &RenameArgs{IsExclusive: true} }},
 		OpAnnounceAppend:   {"ANNOUNCE_APPEND", newArgs[AnnounceAppendArgs]},
 		OpCommitSuperseded: {"COMMIT_SUPERSEDED", newArgs[CommitSupersededArgs]},
+		OpReportDenial:     {"REPORT_DENIAL", newArgs[ReportDenialArgs]},
 		OpGetCommitLayout:  {"GET_COMMIT_LAYOUT", func() Args { return &LayoutGetArgs{IsForCommit: true} }},
 	}
 	privateCallbackTypeByOpcode = map[Opcode]operationType{

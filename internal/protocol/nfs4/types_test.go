@@ -74,6 +74,7 @@ func TestEveryKnownAttributeMatchesTheSpecification(t *testing.T) {
 		reference.FATTR4_ACL:                {Attributes{ACL: []acl.ACE{{Type: 1, Flags: 2, AccessMask: 3, Who: "7"}}}, list(1, &reference.Nfsace4{Type: 1, Flag: 2, AccessMask: 3, Who: "7"})},
 		81:                                  {Attributes{ModeUmask: ModeUmask{Mode: 7, Umask: 8}}, list(7, 8)},
 		AttrHasUnfinishedWrites:             {Attributes{HasUnfinishedWrites: true}, list(1)},
+		AttrIsAudited:                       {Attributes{IsAudited: true}, list(1)},
 		AttrACLExtension:                    {Attributes{}, list("")},
 		AttrAccessACL:                       {Attributes{AccessACL: "7"}, list("7")},
 		AttrDefaultACL:                      {Attributes{DefaultACL: "7"}, list("7")},
