@@ -382,6 +382,7 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 ## Names, attributes and permissions
 
 - [POSIX ACLs](posix-acls.md)
+- [The audit log](audit-log.md)
 - [Host certificates and TLS](host-certificates.md)
 - [Export rules: storage, live changes and subtrees](export-rules.md)
 - [Caller flags: hidden groups and access times](caller-flags.md)
