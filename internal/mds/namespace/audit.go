@@ -14,8 +14,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// A file is audited while one of its names is in an audited tree. For a live file, IsAudited and
-// DescribePath take no lock, so a BatchHook may call them. It then sees the state before its change.
+// A file is audited while one of its names is in an audited tree. For a live file, IsAudited,
+// DescribePath and ReadUnlockedInode take no lock, so a BatchHook may call them. It then sees the state before its change.
 
 // unknownName stands in a path for a name that has been removed, or that cannot be read.
 const unknownName = "(unknown)"
@@ -102,8 +102,8 @@ func (r snapshotReader) isAudited(file object.FileID) (bool, error) {
 	return false, err
 }
 
-// readUnlockedInode is GetInode for a live file, without the wait for its lock.
-func (n *Namespace) readUnlockedInode(id object.FileID) (*Inode, error) {
+// ReadUnlockedInode is GetInode for a live file, without the wait for its lock. The result is read-only.
+func (n *Namespace) ReadUnlockedInode(id object.FileID) (*Inode, error) {
 	if directory := n.cache.findSharedDirectory(id); directory != nil {
 		return directory, nil
 	}
@@ -122,7 +122,7 @@ func (n *Namespace) readUnlockedInode(id object.FileID) (*Inode, error) {
 func (n *Namespace) findAuditedLink(id object.FileID) (link linkPosition, isAudited bool, err error) {
 	for range maxPathAttempts {
 		moveCount := n.audit.moveCount.Load()
-		inode, err := n.readUnlockedInode(id)
+		inode, err := n.ReadUnlockedInode(id)
 		if err != nil {
 			return link, false, err
 		}
@@ -137,7 +137,7 @@ func (n *Namespace) findAuditedLink(id object.FileID) (link linkPosition, isAudi
 				return link, false, err
 			}
 		}
-		current, err := n.readUnlockedInode(id)
+		current, err := n.ReadUnlockedInode(id)
 		if err != nil || current.NameRemovalCount == inode.NameRemovalCount && n.audit.moveCount.Load() == moveCount {
 			return link, false, err
 		}
@@ -163,7 +163,7 @@ func (n *Namespace) listLiveLinks(inode *Inode) (links []linkPosition, err error
 
 func (n *Namespace) hasAuditedAncestor(directory object.FileID) (bool, error) {
 	for roots := n.GetAuditRoots(); !roots[directory]; {
-		inode, err := n.readUnlockedInode(directory)
+		inode, err := n.ReadUnlockedInode(directory)
 		if err != nil || directory == RootID {
 			return false, err
 		}
@@ -189,7 +189,7 @@ func (n *Namespace) DescribePath(id object.FileID) string {
 func (n *Namespace) describeLink(id object.FileID) Location {
 	var link linkPosition
 	for range maxPathAttempts {
-		inode, err := n.readUnlockedInode(id)
+		inode, err := n.ReadUnlockedInode(id)
 		if err != nil {
 			break
 		}

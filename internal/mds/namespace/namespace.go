@@ -59,7 +59,7 @@ type ChangeInfo struct {
 
 // BatchHook adds the caller's records to the batch of an operation that is certain to succeed.
 // file is the inode that the operation acts on. A hook runs under inode locks and must not call
-// the Namespace, except IsAudited and DescribePath. It may be nil.
+// the Namespace, except as audit.go permits. It may be nil.
 type BatchHook func(batch *metastore.Batch, file object.FileID)
 
 // Namespace is the file tree for one leadership term. It is safe for concurrent use.

@@ -47,7 +47,7 @@ func (c *compound) listEvents(arguments nfs4.Args) []auditEvent {
 		source := namespace.Location{Directory: c.saved.file, Name: args.OldName}
 		event = auditEvent{operation: auditlog.Rename, subject: source, target: c.locateEntry(args.NewName), isChange: true}
 	case *nfs4.SetAttrArgs:
-		return listAttributeEvents(event.subject, &args.Attributes)
+		return c.listAttributeEvents(event.subject, &args.Attributes)
 	case *nfs4.LookupArgs:
 		event.operation, event.subject.Name = auditlog.Lookup, args.Name
 	case *nfs4.ReadDirArgs:
@@ -84,7 +84,7 @@ func describeAccess(args *nfs4.OpenArgs) string {
 	return "read-write"
 }
 
-func listAttributeEvents(file namespace.Location, attributes *nfs4.Attributes) (events []auditEvent) {
+func (c *compound) listAttributeEvents(file namespace.Location, attributes *nfs4.Attributes) (events []auditEvent) {
 	mask := attributes.Mask
 	addChange := func(isRequested bool, operation auditlog.Operation, detail string) {
 		if isRequested {
@@ -95,7 +95,7 @@ func listAttributeEvents(file namespace.Location, attributes *nfs4.Attributes) (
 	addChange(mask.Has(nfs4.AttrOwner) || mask.Has(nfs4.AttrOwnerGroup), auditlog.Chown, attributes.Owner+":"+attributes.OwnerGroup)
 	addChange(mask.Has(nfs4.AttrMode), auditlog.Chmod, fmt.Sprintf("%04o", attributes.Mode))
 	if mask.Has(nfs4.AttrACL) || mask.Has(nfs4.AttrAccessACL) || mask.Has(nfs4.AttrDefaultACL) {
-		addChange(true, auditlog.SetACL, describeACLs(attributes))
+		addChange(true, auditlog.SetACL, c.describeACLs(attributes))
 	}
 	if len(events) == 0 {
 		events = append(events, auditEvent{operation: auditlog.SetTimes, subject: file})
@@ -103,10 +103,16 @@ func listAttributeEvents(file namespace.Location, attributes *nfs4.Attributes) (
 	return events
 }
 
-func describeACLs(attributes *nfs4.Attributes) string {
-	const unnamedUID = 1<<32 - 1
+func (c *compound) describeACLs(attributes *nfs4.Attributes) string {
+	inode, err := c.namespace.ReadUnlockedInode(c.current.file)
+	if err != nil {
+		return ""
+	}
 	var parts []string
-	access, defaults, _ := decodeACLs(attributes, namespace.TypeDirectory, unnamedUID) // An invalid ACL has no text.
+	access, defaults, _ := decodeACLs(attributes, inode.Type, inode.UID) // An invalid ACL has no text.
+	if inode.Type != namespace.TypeDirectory {
+		defaults = nil
+	}
 	for index, list := range [...]*acl.ACL{access, defaults} {
 		if list != nil {
 			parts = append(parts, fmt.Sprintf("%s [%v]", [...]string{"access", "default"}[index], *list))
