@@ -18,6 +18,15 @@ type AuditedBackend struct{ *Backend }
 
 // runCommand executes a call with the given entries. execute can replace them, and set the result of some.
 func (a AuditedBackend) runCommand(ctx context.Context, entries []auditlog.Entry, execute func(entries *[]auditlog.Entry) error) error {
+	err := a.runCommandWithoutWait(ctx, entries, execute)
+	if err == nil {
+		_ = a.Leader.WaitDurable(ctx) // The command has succeeded anyway, and the next leader completes its entries.
+	}
+	return err
+}
+
+// runCommandWithoutWait is runCommand for a change of the members, after which no commit may be possible until another one starts.
+func (a AuditedBackend) runCommandWithoutWait(ctx context.Context, entries []auditlog.Entry, execute func(entries *[]auditlog.Entry) error) error {
 	actor := admin.GetActor(ctx)
 	for index := range entries {
 		entries[index].Actor, entries[index].Result = actor, auditlog.OK
@@ -29,9 +38,7 @@ func (a AuditedBackend) runCommand(ctx context.Context, entries []auditlog.Entry
 			entries[index].Result = auditlog.Unknown
 		}
 	}
-	if finish(entries); err == nil {
-		_ = a.Leader.WaitDurable(ctx) // The command has succeeded anyway, and the next leader completes its entries.
-	}
+	finish(entries)
 	return err
 }
 
@@ -148,12 +155,14 @@ func (a AuditedBackend) AddMembers(ctx context.Context, members []admin.Member) 
 	for _, member := range members {
 		settings = append(settings, member.FormatSetting())
 	}
-	return a.recordCall(ctx, "member add", "", fmt.Sprint(settings), func() error { return a.Backend.AddMembers(ctx, members) })
+	entries := []auditlog.Entry{{Operation: "member add", Detail: strings.Join(settings, " ")}}
+	return a.runCommandWithoutWait(ctx, entries, func(*[]auditlog.Entry) error { return a.Backend.AddMembers(ctx, members) })
 }
 
 // RemoveMember implements admin.Backend.
 func (a AuditedBackend) RemoveMember(ctx context.Context, id uint64) error {
-	return a.recordCall(ctx, "member remove", "", fmt.Sprint(id), func() error { return a.Backend.RemoveMember(ctx, id) })
+	entries := []auditlog.Entry{{Operation: "member remove", Detail: fmt.Sprint(id)}}
+	return a.runCommandWithoutWait(ctx, entries, func(*[]auditlog.Entry) error { return a.Backend.RemoveMember(ctx, id) })
 }
 
 // SetQuota implements admin.Backend.
