@@ -25,6 +25,8 @@ start again while such a WRITE of the flushing host runs, for any file, until 51
 | Wait while the host sends any WRITE | A process that syncs a small write each second would delay every sparse flush of its host. |
 | No bound on the count | A sparse flush would wait for as long as its host streams another file. |
 
+Three throttled runs with the fix, of about 800 WRITEs each, gave no zeros. No WRITE was overtaken that far in them, but holes had no progress for up to 3 s.
+
 **Cost:** a sparse flush on a host with a backlog waits for up to 512 WRITEs more, and so does another writer of that file. That was not timed.
 
 **What remains:** a WRITE that more than 512 others overtake, or whose host is silent for 4 s, looks like a [sparse write](follower-of-large-copy-gets-zeros.md#what-has-no-fix).
@@ -34,5 +36,11 @@ start again while such a WRITE of the flushing host runs, for any file, until 51
 The hidden tail expired 80 s after the last successful WRITE, even while the host was repeating the missing one. With all data servers down for 90 s, an imitated
 host's file got the size 3 with a hole at offset 1. The tail now stays while a delayed WRITE is expected, and the same run gave the size 1.
 It still expires if a grant or a truncate is waiting for it, because the delayed WRITE can depend on that request.
+
+## A stalled host
+
+With over 300 runnable threads on 32 cores, `linux/header-write-reveals-hidden-tail` once read 2 MiB of zeros from a mount with `sync`. In one of five throttled runs, a COMMIT
+arrived before an earlier WRITE of the same `write`, and timed out while the guest was silent. We infer that the periodic write-back had sent it. The WRITE came within the
+reader's 2 s, so none of those runs gave zeros. Gaps in the XIDs could prolong that wait, but not for a call without a slot. That was not built.
 
 **Tests:** `TestFollowerReadsNoHoleOfAnOvertakenRelayedWrite`, `TestBacklogProlongsHoleWait` and `TestOnlyDelayedWritePostponesExpiry`.

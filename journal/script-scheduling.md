@@ -18,6 +18,9 @@ and understated the CPU seconds by 11%, which is too little.
 
 The cause was Linux's autogroups, which divide the processors among sessions. Each detached server has its own session, whereas all scripts and
 guests were in that of the test, and so shared the weight of one server. Each script now starts a session.
+On a machine with a load average of 400 to 700, three guest scripts then took 152, 196 and 98 s. In the shared session they had taken 264, 288 and 169 s at best.
+
+The present costs are medians of those starved runs, so they still understate the load of the guests.
 
 ## A lockup in the boot
 
