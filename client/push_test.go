@@ -14,6 +14,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
@@ -25,6 +26,8 @@ func (h pushHandler) HandlePush(ctx context.Context, version coherence.FileVersi
 }
 
 func (pushHandler) ExtendLease(time.Duration) {}
+
+func (pushHandler) HandleLostState(object.FileID) {}
 
 func newPushReceiver(cluster *clustertest.Cluster, handler pushHandler) *client.Client {
 	files := cluster.NewClient(client.Options{CachesDirectories: true})

@@ -8,8 +8,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // KernelCache is another cache of the client's open files, which its users read without a call of the client.
@@ -19,6 +21,9 @@ type KernelCache interface {
 	HandlePush(ctx context.Context, version coherence.FileVersion) (isPending bool)
 	// ExtendLease tells that the server has accepted a renewal that was sent leaseAge ago. It must not call the client.
 	ExtendLease(leaseAge time.Duration)
+	// HandleLostState tells that the server has refused the reclaim of an open or a lock, so pushes of file may be missing.
+	// It must not block, and must not call the client.
+	HandleLostState(file object.FileID)
 }
 
 type pushState struct {
@@ -35,6 +40,13 @@ func (c *Client) getKernelCache() KernelCache {
 		return *kernel
 	}
 	return nil
+}
+
+// reportLostState requires the mutex, so the kernel's cache finds the errors that its caller sets.
+func (s *fileState) reportLostState() {
+	if kernel := s.client.getKernelCache(); kernel != nil {
+		kernel.HandleLostState(s.handle.getFileID())
+	}
 }
 
 // RenewLease asks for a call of KernelCache.ExtendLease. The server refuses it without an error while it repeats a failed push.
@@ -74,8 +86,8 @@ func (c *Client) handlePushes(versions []coherence.FileVersion) coherence.Pendin
 
 func (c *Client) recordReminder(version coherence.FileVersion) {
 	for _, s := range c.files.list() {
-		if s.handle.getFileID() == version.File {
-			s.remindedChange.Store(max(s.remindedChange.Load(), version.Change))
+		if s.handle.getFileID() == version.File && s.remindedChange.Swap(max(s.remindedChange.Load(), version.Change)) == 0 {
+			s.pushRecoveryCount.Store(c.CountRecoveries())
 		}
 	}
 }
@@ -86,9 +98,21 @@ func (s *fileState) awaitPushes(ctx context.Context) error {
 	if change == 0 {
 		return nil
 	}
-	err := s.client.callAt(ctx, location{base: s.handle}, nfs4.Operation{Args: &nfs4.AwaitPushesArgs{Change: change}})
+	var recoveryCount uint64
+	args := &nfs4.AwaitPushesArgs{Change: change}
+	err := s.client.call(ctx, func(compound *nfs4client.Compound) {
+		recoveryCount = s.client.CountRecoveries()
+		args.RepeatsPush = recoveryCount != s.pushRecoveryCount.Load()
+		compound.Add(&s.putFH, nil)
+		compound.Add(args, nil)
+	})
 	if err != nil && !errors.Is(err, syscall.ESTALE) {
 		return err
+	}
+	if err == nil && args.RepeatsPush {
+		// That push can be pending too.
+		s.pushRecoveryCount.Store(recoveryCount)
+		return s.awaitPushes(ctx)
 	}
 	s.remindedChange.CompareAndSwap(change, 0)
 	return nil

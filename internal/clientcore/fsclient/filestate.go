@@ -23,6 +23,8 @@ type fileState struct {
 	putFH  nfs4.PutFHArgs
 	// remindedChange is that of the latest coherence.PushReminder, or 0 after awaitPushes.
 	remindedChange atomic.Uint64
+	// pushRecoveryCount is Client.CountRecoveries at the oldest push for which remindedChange stands.
+	pushRecoveryCount atomic.Uint64
 
 	mutex     sync.Mutex
 	waiters   waiterList

@@ -199,6 +199,7 @@ func (s *fileState) loseOpen(file *File) {
 		s.locks.removeOwnersOf(file)
 		s.failOpens(ErrLockLost)
 	}
+	s.reportLostState()
 }
 
 func collectLockReclaims(s *fileState, tasks *taskList) {
@@ -253,6 +254,7 @@ func (t *lockReclaim) ApplyResults(results nfs4client.Results) (isDone bool) {
 		// A CLOSE whose reply was lost has released the lock, after committing the writes.
 		if !s.isReadyToClose(t.owner.file) {
 			s.failOpens(ErrLockLost)
+			s.reportLostState()
 		}
 		// The owner's other locks last until it closes the file.
 		delete(s.locks.ownerByID, t.ownerID)

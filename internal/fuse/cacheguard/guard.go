@@ -131,6 +131,9 @@ func (g *Guard) GetLeaseAge() time.Duration { return g.memory.getLeaseAge() }
 // HasLease reports whether a file that is armed now stays so.
 func (g *Guard) HasLease() bool { return g.GetLeaseAge() < fileLeaseDuration }
 
+// CountRevocations rises after GetFence has begun to return nil for a file.
+func (g *Guard) CountRevocations() uint64 { return g.memory.revocationCount.Load() }
+
 // File is a guarded file. Its user must serialize the calls of Rearm and Release, and make no call after Release.
 type File struct {
 	guard *Guard

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// RevokedSize is the kernel's size of a revoked file. It exceeds every real size, so that a transfer at any offset sends a READ.
+	// RevokedSize bounds the kernel's size of a revoked file; see slot.getRevokedSize.
 	RevokedSize = 1 << 62
 	// fileLeaseDuration leaves the guard a fifth of the lease for its work.
 	fileLeaseDuration = coherence.PushLeaseDuration * 4 / 5
@@ -77,6 +77,12 @@ type slot struct {
 	fences            [fenceCount]atomic.Uint32
 }
 
+// getRevokedSize exceeds every real size, so that a transfer at any offset sends a READ.
+// Its low 32 bits are those of the file's size, because FIONREAD returns only them, and sends no request.
+func (s *slot) getRevokedSize() uint64 {
+	return RevokedSize - 1<<32 + uint64(uint32(s.validSize.Load()))
+}
+
 func (s *slot) loadState() slotState { return slotState(s.state.Load()) }
 
 // changePhase fails unless the slot is in the phase from of generation.
@@ -90,6 +96,8 @@ func (s *slot) getFence(generation uint64) *atomic.Uint32 { return &s.fences[gen
 type sharedMemory struct {
 	// leaseStart is the result of readClock at which the latest accepted renewal was sent.
 	leaseStart atomic.Int64
+	// revocationCount rises after a slot has left phaseArmed for a revocation.
+	revocationCount atomic.Uint64
 	// slotCount bounds the slots that have been used.
 	slotCount atomic.Uint64
 	slots     [maxSlotCount]slot

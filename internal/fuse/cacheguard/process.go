@@ -125,6 +125,7 @@ func (r *revoker) revokeFiles(includesArmed bool) {
 // the last page, so it follows the drop of that page, and the fence keeps the mount from filling it again.
 func (r *revoker) revokeFile(s *slot, generation uint64) {
 	s.getFence(generation).Store(1)
+	r.memory.revocationCount.Add(1)
 	// If the mount reuses the slot meanwhile, another file merely loses pages.
 	nodeID, tailIndex := s.nodeID.Load(), s.validSize.Load()/pageSize
 	var drops sync.WaitGroup
@@ -144,7 +145,7 @@ func (r *revoker) raiseSize(s *slot, generation uint64) {
 		s.changePhase(generation, phaseRaising, phaseDropping)
 		return
 	}
-	_ = r.connection.RaiseSize(s.nodeID.Load(), RevokedSize) // It can fail only after the raise, or without an inode.
+	_ = r.connection.RaiseSize(s.nodeID.Load(), s.getRevokedSize()) // It can fail only after the raise, or without an inode.
 	s.changePhase(generation, phaseRaising, phaseRaised)
 }
 

@@ -17,6 +17,8 @@ import (
 const (
 	renewalAge         = coherence.PushLeaseDuration / 5
 	leaseCheckInterval = renewalAge / 4
+	// outageAge is the age of the lease from which the server counts as unreachable.
+	outageAge = 2 * renewalAge
 )
 
 // ExtendLease implements fsclient.KernelCache.
@@ -28,6 +30,37 @@ func (fs *fileSystem) keepLease(ctx context.Context) {
 		if fs.readableCount.Load() > 0 && fs.guard.GetLeaseAge() > renewalAge {
 			_ = fs.client.RenewLease(ctx) // Without a renewal, the guard revokes the files.
 		}
+	}
+}
+
+// watchOutages returns a function that reports whether the server is unreachable, or has lost the session since its previous call.
+func (fs *fileSystem) watchOutages() (checkOutage func() bool) {
+	recoveryCount := fs.client.CountRecoveries()
+	return func() bool {
+		previousCount := recoveryCount
+		recoveryCount = fs.client.CountRecoveries()
+		return recoveryCount != previousCount || fs.readableCount.Load() > 0 && fs.guard.GetLeaseAge() > outageAge
+	}
+}
+
+// startStallTimer calls handleStall after coherence.PushLeaseDuration without an outage. An outage delays a push
+// that reads its file, and its writer must go on waiting afterwards. stop has the result of time.Timer.Stop.
+func startStallTimer(checkOutage func() bool, handleStall func()) (stop func() bool) {
+	var hasEnded atomic.Bool
+	startTime := time.Now()
+	timer := time.AfterFunc(leaseCheckInterval, func() {
+		for ; !hasEnded.Load(); time.Sleep(leaseCheckInterval) {
+			if checkOutage() {
+				startTime = time.Now()
+			}
+			if time.Since(startTime) >= coherence.PushLeaseDuration && !hasEnded.Swap(true) {
+				handleStall()
+			}
+		}
+	})
+	return func() bool {
+		timer.Stop()
+		return !hasEnded.Swap(true)
 	}
 }
 

@@ -87,7 +87,7 @@ func (n *node) findChangedPages(ctx context.Context, pages byteRange) ([]byteRan
 	}
 	defer n.unlockWrites()
 	content := make([]byte, pages.end-pages.start)
-	for _, open := range slices.DeleteFunc(n.listOpens(), func(open *openFile) bool { return !open.isReadable }) {
+	for _, open := range slices.DeleteFunc(n.listOpens(), func(open *openFile) bool { return !open.isReadable || open.file.HasLostLock() }) {
 		if count, err := open.readAvailable(ctx, content, pages.start); err == nil {
 			return n.digests.replaceDigests(pages, content[:count]), nil
 		} else if !errors.Is(err, os.ErrClosed) {

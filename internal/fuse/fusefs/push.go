@@ -57,7 +57,10 @@ func (p *pendingPushes) addPush(change uint64) (remove func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	previous := p.latestChange
-	p.previousChanges, p.latestChange = append(p.previousChanges, previous), max(previous, change)
+	if change != 0 && change <= previous {
+		previous = 0 // After a restart, it can stand for any earlier change.
+	}
+	p.previousChanges, p.latestChange = append(p.previousChanges, previous), max(p.latestChange, change)
 	return sync.OnceFunc(func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -69,7 +72,7 @@ func (p *pendingPushes) addPush(change uint64) (remove func()) {
 func (p *pendingPushes) isPending(change uint64) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.previousChanges) > 0 && p.previousChanges[0] < change
+	return len(p.previousChanges) > 0 && slices.Min(p.previousChanges) < change
 }
 
 // HandlePush implements fsclient.KernelCache.
@@ -143,7 +146,7 @@ func (fs *fileSystem) applyPush(n *node, version coherence.FileVersion, markVisi
 	ctx, cancel := context.WithCancel(withCallerKind(context.Background(), lacksInodeLock))
 	defer cancel()
 	stalled := make(chan struct{})
-	stallTimer := time.AfterFunc(coherence.PushLeaseDuration, func() {
+	stopStallTimer := startStallTimer(fs.watchOutages(), func() {
 		defer close(stalled)
 		fs.logger.Warn("a push has timed out, so its file is revoked", "file", n.id)
 		n.pushes.isStalled.Store(true)
@@ -159,7 +162,7 @@ func (fs *fileSystem) applyPush(n *node, version coherence.FileVersion, markVisi
 	if err != nil && n.isOpen() {
 		fs.logger.Warn("applying another host's change failed", "file", n.id, "error", err)
 	}
-	if !stallTimer.Stop() {
+	if !stopStallTimer() {
 		<-stalled
 		if n.pushes.isStalled.Swap(false) {
 			go fs.applyPush(n, coherence.FileVersion{EndOffset: math.MaxInt64}, func() {}, func() {})

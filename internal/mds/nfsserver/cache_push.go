@@ -44,6 +44,11 @@ func (c *compound) savesContent(arguments nfs4.Args) bool {
 	case *nfs4.CloseArgs:
 		// Linux can return from close before its LAYOUTCOMMIT.
 		return c.profile.Has(clientstate.FlushesPageCache) && c.layouts.HasUnfinishedWrites(c.current.file)
+	case *nfs4.AwaitPushesArgs:
+		return args.RepeatsPush
+	case *nfs4.CommitSupersededArgs:
+		// An earlier leader can have stored the commit of these writes, and crashed before its push.
+		return true
 	case *nfs4.CommitArgs, *nfs4.AllocateArgs, *nfs4.CloneArgs:
 		return true
 	}
@@ -73,6 +78,19 @@ func (c *compound) mayMissReceiver(file object.FileID) bool {
 	return c.hasInheritedPushLease() && c.opens.MayHaveUnreclaimedReceiver(c.client, file)
 }
 
+// recordChangeInGrace keeps a change for the mounts that have yet to reclaim. Its ctime can be that of a write before this term.
+func (c *compound) recordChangeInGrace(file object.FileID) {
+	if c.sessions.HasPushReceiverInGrace() && c.opens.MayHaveUnreclaimedReceiver(c.client, file) {
+		c.filesChangedInGrace.Store(file, nil)
+	}
+}
+
+// mayHaveMissedChange applies to a client that reclaims. The writers repeat the pushes that an earlier term has not delivered.
+func (s *Server) mayHaveMissedChange(file object.FileID, changeTime int64) bool {
+	_, isChangedInGrace := s.filesChangedInGrace.Load(file)
+	return isChangedInGrace || changeTime > s.termStartTime.UnixNano()
+}
+
 // planPush follows each successful operation.
 func (c *compound) planPush(arguments nfs4.Args) {
 	var planned plannedPush
@@ -85,6 +103,7 @@ func (c *compound) planPush(arguments nfs4.Args) {
 		planned.clients = []clientstate.Key{c.client}
 	} else if c.savesContent(arguments) {
 		// This order misses no mount that completes its reclaim in between.
+		c.recordChangeInGrace(file)
 		planned.isAwaited, planned.mayMissReceiver = true, c.mayMissReceiver(file)
 		planned.clients = c.opens.ListOtherPushReceivers(c.client, file)
 		planned.isResize = arguments.Opcode() == nfs4.OpSetAttr || arguments.Opcode() == nfs4.OpAllocate || arguments.Opcode() == nfs4.OpClone
@@ -93,11 +112,13 @@ func (c *compound) planPush(arguments nfs4.Args) {
 		return
 	}
 	inode, err := c.view.GetInode(file)
-	// A client that reclaims has missed only the changes of this term, which did not know its open.
-	if err == nil && (planned.isAwaited || inode.ChangeTime > c.termStartTime.UnixNano()) {
+	if err == nil && (planned.isAwaited || c.mayHaveMissedChange(file, inode.ChangeTime)) {
 		planned.version = coherence.FileVersion{File: file, Change: inode.Change, Size: inode.Size, ModifyTime: inode.ModifyTime, ChangeTime: inode.ChangeTime}
 		planned.version.StartOffset, planned.version.EndOffset = findChangedRange(arguments, inode.Size)
 		c.revealed.pushes = append(c.revealed.pushes, planned)
+		if !planned.isAwaited {
+			c.reclaimPushCount.Add(1)
+		}
 	}
 }
 
@@ -113,6 +134,9 @@ func (c *compound) deliverPushes() {
 			planned.version.WithholdAttributes() // Only a GETATTR can tell the size.
 		}
 		deliveries[index] = c.pusher.PushVersion(planned.clients, planned.version)
+		if !planned.isAwaited {
+			c.reclaimPushCount.Add(-1)
+		}
 	}
 	for index, planned := range c.revealed.pushes {
 		if planned.isAwaited {
@@ -160,7 +184,8 @@ func (c *compound) sendReminder(version coherence.FileVersion) error {
 }
 
 func (c *compound) askForConfirmation(confirmation coherence.FileVersion) cachelease.Outcome {
-	if c.mayMissReceiver(confirmation.File) {
+	// RECLAIM_COMPLETE ends a client's grace before the pushes of its compound are sent. The confirmation must not overtake them.
+	if c.mayMissReceiver(confirmation.File) || c.reclaimPushCount.Load() > 0 {
 		return cachelease.Undelivered
 	}
 	return c.pusher.PushVersion(c.opens.ListOtherPushReceivers(c.client, confirmation.File), confirmation).AwaitOutcome()

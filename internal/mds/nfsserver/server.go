@@ -67,6 +67,10 @@ type Server struct {
 	cacheLeases        *cachelease.Manager
 	pusher             *cachelease.Pusher
 	announcedTruncates announcedTruncates
+	// filesChangedInGrace is the set of recordChangeInGrace. It grows only during the grace period.
+	filesChangedInGrace sync.Map
+	// reclaimPushCount counts the pushes that reclaims have planned, and that the pusher does not have yet.
+	reclaimPushCount atomic.Int64
 	// followedFiles is explained in recordFollowedFile.
 	followedFiles      sync.Map
 	termStartTime      time.Time

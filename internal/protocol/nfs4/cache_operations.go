@@ -66,10 +66,15 @@ func (v *CallbackPushVersionsArgs) CodeXDR(c *xdr.Codec) {
 // AwaitPushesArgs gets NFS4ERR_DELAY until the other clients have applied the versions of the current file up to Change.
 type AwaitPushesArgs struct {
 	Change uint64
+	// RepeatsPush then pushes the whole file as a commit does, because a restart has discarded the pushes that were not delivered.
+	RepeatsPush bool
 }
 
 // Opcode implements Args.
 func (*AwaitPushesArgs) Opcode() Opcode { return OpAwaitPushes }
 
 // CodeXDR implements xdr.Value.
-func (v *AwaitPushesArgs) CodeXDR(c *xdr.Codec) { xdr.Uint64(c, &v.Change) }
+func (v *AwaitPushesArgs) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Change)
+	xdr.Bool(c, &v.RepeatsPush)
+}
