@@ -25,6 +25,8 @@ const (
 	childOpenID = 0
 	// privateLookupInterval is how often an open renews that dentry, which the kernel can evict.
 	privateLookupInterval = time.Minute
+	// privateDirectoryTimeout saves each call of a child a LOOKUP and a GETATTR of that directory, which never changes.
+	privateDirectoryTimeout = time.Hour
 )
 
 var privateDirectoryAttributes = fuse.Attr{Ino: privateDirectoryID, Mode: syscall.S_IFDIR | 0o111, Nlink: 2}
@@ -53,6 +55,8 @@ func (fs *fileSystem) getPrivatePath(n *node) string {
 func (fs *fileSystem) lookUpPrivateName(header *fuse.InHeader, suffix string, out *fuse.EntryOut) fuse.Status {
 	if suffix == privateDirectorySuffix {
 		out.NodeId, out.Attr = privateDirectoryID, privateDirectoryAttributes
+		out.SetEntryTimeout(privateDirectoryTimeout)
+		out.SetAttrTimeout(privateDirectoryTimeout)
 		return fuse.OK
 	}
 	nodeID, err := strconv.ParseUint(suffix, 10, 64)

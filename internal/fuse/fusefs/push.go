@@ -18,8 +18,10 @@ import (
 // The server therefore pushes each change of an open file, and confirms it to its writer only after HandlePush.
 
 const (
-	// writeCheckInterval is how often a push that waits checks for a local change of its file.
-	writeCheckInterval = time.Millisecond
+	// firstWriteCheckDelay lets a push that needs no lock end before the first check for a local change of its file.
+	firstWriteCheckDelay = time.Millisecond
+	// writeCheckInterval repeats that check for the unsaved writes that change no inodeActivity, as those of a direct read.
+	writeCheckInterval = 20 * time.Millisecond
 	// fetchTimeout is the time after which a push without attributes revokes its file. Their GETATTR can be waiting for the push.
 	fetchTimeout = 20 * time.Millisecond
 )
@@ -114,16 +116,19 @@ func (n *node) runBesideLocalChanges(ctx context.Context, work func()) (ended <-
 		defer close(workEnd)
 		work()
 	}()
-	for checks := time.Tick(writeCheckInterval); ; {
+	var changed <-chan struct{}
+	for delay := firstWriteCheckDelay; ; delay = writeCheckInterval {
 		select {
-		case <-checks:
-			if !n.hasLocalChange() {
-				continue
-			}
+		case <-time.After(delay):
+		case <-changed:
 		case <-workEnd:
+			return workEnd
 		case <-ctx.Done():
+			return workEnd
 		}
-		return workEnd
+		if _, changed = n.inodeLock.watchActivity(); n.hasLocalChange() {
+			return workEnd
+		}
 	}
 }
 
@@ -230,20 +235,24 @@ func (fs *fileSystem) publishChange(ctx context.Context, n *node, changed byteRa
 	if !n.mayHaveDirtyPages() {
 		return fs.revalidate(ctx, n)
 	}
+	// The raise deals with the appended bytes, and a later fill reads the new data.
 	previous := n.pages.getSizes()
-	if err := fs.updateKernelCache(ctx, n, nil, ignoreChanges); err != nil {
-		return err
+	if changed = changed.intersect(byteRange{0, previous.max}); changed.start >= changed.end || !n.pages.mayBeFilled(changed) {
+		changed = byteRange{}
 	}
-	if fs.connection.ReadersSleepWithPages() && !n.mayOnlyBeMapped() {
-		// See errDropNeedsInodeLock.
+	// See errDropNeedsInodeLock. A page that ends before the kernel's size gets no padding.
+	mayDropLastPage := changed.expandToPages().end > previous.min || n.mayHaveExcessSize()
+	if mayDropLastPage && fs.connection.ReadersSleepWithPages() && !n.mayOnlyBeMapped() && n.hasCachedWriter(nil) {
 		_, release, err := fs.excludeCachedAppends(ctx, n, nil, true)
 		if err != nil {
 			return err
 		}
 		defer release()
+		ctx = withCallerKind(ctx, holdsInodeLock)
 	}
-	// The raise has dealt with the appended bytes.
-	changed = changed.intersect(byteRange{0, previous.max})
+	if err := fs.updateKernelCache(ctx, n, nil, ignoreChanges); err != nil {
+		return err
+	}
 	if changed.start < changed.end && !n.hasStoringOpen() && n.pages.mayBeFilled(changed) {
 		// Only a write-back reveals a store.
 		err := errors.Join(fs.pathCalls.RunCall(ctx, pathcall.WriteBack, fs.getPrivatePath(n)), translateNotificationError(n, fs.connection.AwaitWriteBacks(n.id)))
