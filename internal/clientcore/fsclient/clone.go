@@ -26,7 +26,7 @@ func (f *File) cloneContent(ctx context.Context, source *File, expectedSize uint
 	if err := source.lockAndCheckAccess(nfs4.ShareAccessRead); err != nil {
 		return Attributes{}, err
 	}
-	if err := source.sync(ctx); err != nil {
+	if err := source.saveWrites(ctx); err != nil {
 		return Attributes{}, err
 	}
 	return f.changeSize(ctx, func(compound *nfs4client.Compound) {

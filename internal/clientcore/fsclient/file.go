@@ -251,6 +251,7 @@ func (f *File) Sync() error { return f.SyncContext(context.Background()) }
 // SyncContext is Sync with a context.
 func (f *File) SyncContext(ctx context.Context) error { return f.wrapError("sync", f.sync(ctx)) }
 
+// sync is only for a call that promises a save. A mount makes the others under a lock that another host's push can need.
 func (f *File) sync(ctx context.Context) error {
 	if err := f.saveWrites(ctx); err != nil {
 		return err

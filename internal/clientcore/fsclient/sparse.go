@@ -33,7 +33,7 @@ func (f *File) changeSize(ctx context.Context, build func(*nfs4client.Compound))
 	// An extension discards unsaved writes as a truncate does, so none may begin meanwhile.
 	f.state.adjustAttributeChangeCount(1)
 	defer f.state.adjustAttributeChangeCount(-1)
-	if err := f.sync(ctx); err != nil {
+	if err := f.saveWrites(ctx); err != nil {
 		return Attributes{}, err
 	}
 	return f.state.client.callForAttributes(ctx, build)
@@ -70,7 +70,7 @@ func (f *File) seekContent(ctx context.Context, offset uint64, seeksHole bool) (
 		return offset, nil
 	}
 	// The mirrors have holes where the unsaved writes belong.
-	if err := f.sync(ctx); err != nil {
+	if err := f.saveWrites(ctx); err != nil {
 		return 0, err
 	}
 	var result nfs4.SeekResult

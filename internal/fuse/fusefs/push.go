@@ -92,14 +92,14 @@ func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVers
 	case version.Kind == coherence.PushResizeConfirmation && n.hasLocalResize(), version.Kind == coherence.PushGrantConfirmation && n.hasLocalChange():
 		return false
 	case version.Kind != coherence.PushChange:
-		// A local truncate holds the lock that a raise needs, and waits for the one that the other host's fsync holds.
-		return n.pushes.isPending(version.Change) && (!n.isTruncating.Load() || !n.hasCachedWriter(nil))
+		// A local truncate blocks raises and write-backs, and waits for the lock that the other host's fsync holds.
+		return n.pushes.isPending(version.Change) && (n.truncateCount.Load() == 0 || n.readWriterCount.Load() == 0)
 	}
 	// The other files share the mount's one callback.
 	ctx, cancel := context.WithTimeout(ctx, coherence.PushTimeout/2)
 	defer cancel()
 	removePush := n.pushes.addPush(version.Change)
-	n.runBesideLocalChanges(ctx, func() {
+	n.runBesideLocalChanges(ctx, version.TruncateID, func() {
 		fs.applyPush(n, version, removePush, func() {
 			removePush()
 			cancel()
@@ -110,7 +110,8 @@ func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVers
 
 // runBesideLocalChanges returns when work has ended, or leaves it running if ctx ends or the file has a local change. Such a change
 // can hold a lock of the kernel that work needs, and wait for the write grant of the host that waits for the caller.
-func (n *node) runBesideLocalChanges(ctx context.Context, work func()) (ended <-chan struct{}) {
+// The same applies to a truncateGate, whose end needs the next callback. work itself ends the announcements up to truncateID.
+func (n *node) runBesideLocalChanges(ctx context.Context, truncateID uint64, work func()) (ended <-chan struct{}) {
 	workEnd := make(chan struct{})
 	go func() {
 		defer close(workEnd)
@@ -126,7 +127,7 @@ func (n *node) runBesideLocalChanges(ctx context.Context, work func()) (ended <-
 		case <-ctx.Done():
 			return workEnd
 		}
-		if _, changed = n.inodeLock.watchActivity(); n.hasLocalChange() {
+		if _, changed = n.inodeLock.watchActivity(); n.hasLocalChange() || n.truncateGate.outlastsTruncate(truncateID) {
 			return workEnd
 		}
 	}
@@ -140,7 +141,7 @@ func (n *node) hasLocalResize() bool {
 func (n *node) hasLocalChange() bool {
 	activity, _ := n.inodeLock.watchActivity()
 	opens := n.listOpens()
-	return activity.writeBackCount > 0 || activity.holder != unknownHolder && activity.holder != childHolder ||
+	return activity.writeBackCount > 0 || !slices.Contains([]lockHolder{unknownHolder, childHolder, gatingHolder}, activity.holder) ||
 		len(opens) > 0 && opens[0].file.HasUnsavedWrites()
 }
 
@@ -200,7 +201,7 @@ func (fs *fileSystem) adoptVersion(ctx context.Context, n *node, version coheren
 // so markVisible does not wait for the inode's lock. Its holder can be an fsync that waits for the other host's push.
 func (fs *fileSystem) publishVersion(ctx context.Context, n *node, changed byteRange, markVisible func()) error {
 	// Only the end of ctx fails publishTruncate.
-	lowered := n.runBesideLocalChanges(ctx, func() { _ = fs.publishTruncate(ctx, n) })
+	lowered := n.runBesideLocalChanges(ctx, 0, func() { _ = fs.publishTruncate(ctx, n) })
 	err := fs.publishChange(ctx, n, changed)
 	markVisible()
 	<-lowered

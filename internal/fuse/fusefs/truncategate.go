@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,13 @@ type truncateGate struct {
 
 // needsTruncateGate is false if no fill can wait, or if the kernel keeps its size; see publishTruncate.
 func (n *node) needsTruncateGate() bool { return n.readerCount.Load() > 0 && !n.mayOnlyBeMapped() }
+
+// outlastsTruncate reports whether the gate has a loan that the end of the announcement truncateID does not return.
+func (g *truncateGate) outlastsTruncate(truncateID uint64) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.loan != nil && (g.announcedID > max(g.endedID, truncateID) || g.localTruncateCount > 0)
+}
 
 // updateGate applies change, and then requests or returns the loan. The result is nil if there is none to wait for.
 func (fs *fileSystem) updateGate(n *node, change func(*truncateGate)) (ready <-chan struct{}) {
@@ -112,20 +120,26 @@ func (fs *fileSystem) beginLocalTruncate(ctx context.Context, n *node) (end func
 	return func() { fs.updateGate(n, func(g *truncateGate) { g.localTruncateCount-- }) }, err
 }
 
+func (loan *lockLoan) isOfGate() bool { return slices.Contains(loan.lenders, settingHolder) }
+
 // awaitAnnouncedTruncates turns a settingHolder into a resizingHolder, once the truncates that have borrowed its lock have ended.
-func (n *node) awaitAnnouncedTruncates(ctx context.Context) error {
+func (n *node) awaitAnnouncedTruncates(ctx context.Context, isTruncate bool) error {
 	l := &n.inodeLock
 	for {
 		l.mutex.Lock()
 		loans := l.grantedLoans
-		if l.grantedLoans = nil; len(loans) == 0 {
+		switch l.grantedLoans = nil; {
+		case !slices.ContainsFunc(loans, (*lockLoan).isOfGate):
 			n.writeCount.Add(1)
 			l.activity.holder = resizingHolder
-			l.announceChange()
-			l.mutex.Unlock()
+		case !isTruncate:
+			l.activity.holder = gatingHolder
+		}
+		l.announceChange()
+		l.mutex.Unlock()
+		if len(loans) == 0 {
 			return nil
 		}
-		l.mutex.Unlock()
 		for _, loan := range loans {
 			if err := awaitClose(ctx, loan.returned); err != nil {
 				return err
