@@ -93,7 +93,8 @@ func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVers
 		return false
 	case version.Kind != coherence.PushChange:
 		// A local truncate blocks raises and write-backs, and waits for the lock that the other host's fsync holds.
-		return n.pushes.isPending(version.Change) && (n.truncateCount.Load() == 0 || n.readWriterCount.Load() == 0)
+		isBlocked := n.readWriterCount.Load() > 0 && (n.isTruncating.Load() || n.hasTruncatingOpen.Load())
+		return !isBlocked && n.pushes.isPending(version.Change)
 	}
 	// The other files share the mount's one callback.
 	ctx, cancel := context.WithTimeout(ctx, coherence.PushTimeout/2)

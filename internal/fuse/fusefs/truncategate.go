@@ -62,16 +62,19 @@ func (fs *fileSystem) updateGate(n *node, change func(*truncateGate)) (ready <-c
 // obtainLoan gives up if no child can reach the file, or can take its lock, as on a read-only mount.
 func (fs *fileSystem) obtainLoan(n *node, loan *lockLoan, ready chan<- struct{}) {
 	defer close(ready)
-	childEnd := make(chan struct{})
-	if !isClosed(loan.granted) {
-		go func() {
-			defer close(childEnd)
-			_ = fs.pathCalls.RunCall(context.Background(), pathcall.SendSetAttr, fs.getPrivatePath(n)) // A success follows the grant.
-		}()
+	// The repetitions of a truncate share one child, which may have passed the lock before this loan's request.
+	sendSetAttr := func() (any, error) {
+		return nil, fs.pathCalls.RunCall(context.Background(), pathcall.SendSetAttr, fs.getPrivatePath(n))
 	}
-	select {
-	case <-loan.granted:
-	case <-childEnd:
+	for !isClosed(loan.granted) && !isClosed(loan.returned) {
+		select {
+		case <-loan.granted:
+		case <-loan.returned:
+		case result := <-n.sizeRequest.DoChan("gate", sendSetAttr):
+			if result.Err != nil {
+				return
+			}
+		}
 	}
 }
 
@@ -96,7 +99,8 @@ func (fs *fileSystem) handleAnnouncement(n *node, truncateID uint64) (isPending 
 	ready := fs.updateGate(n, func(g *truncateGate) {
 		g.announcedID, g.recoveryCount = max(g.announcedID, truncateID), fs.client.CountRecoveries()
 	})
-	if ready == nil {
+	// An open with O_TRUNC waits for the announced truncate, and the holder of the lock can be a write that waits for that open.
+	if ready == nil || n.hasTruncatingOpen.Load() {
 		return false
 	}
 	select {
