@@ -99,6 +99,31 @@ func TestTruncateThatOvertakesCommitReplyKeepsItsSize(t *testing.T) {
 	require.Zero(t, (*fsclient.File)(reader.Load()).GetKnownSize())
 }
 
+// allocatingKernel is an fsclient.KernelCache whose own fallocate keeps every push pending.
+type allocatingKernel struct{ pushHandler }
+
+func (allocatingKernel) HandlePush(_ context.Context, version coherence.FileVersion) bool {
+	return version.Kind == coherence.PushChange || version.Kind == coherence.PushConfirmation
+}
+
+func TestAllocationDoesNotWaitForAnotherHostsAllocation(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	writer := (*fsclient.File)(createFile(t, cluster.NewClient(client.Options{}), "file"))
+	other := cluster.NewClient(client.Options{CachesDirectories: true})
+	(*fsclient.Client)(other).SetKernelCache(allocatingKernel{})
+	reader := openFile(t, other, "file", os.O_RDONLY)
+	defer reader.Close() // The writer's close waits for the pushes.
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+
+	writeAt(t, (*client.File)(writer), []byte("data"), 0)
+	require.NoError(t, writer.Allocate(ctx, 0, 100))
+	writeAt(t, (*client.File)(writer), []byte("data"), 0)
+	holeOffset, err := writer.FindHole(ctx, 0)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, holeOffset, int64(len("data")))
+}
+
 // BenchmarkSyncBesideReaders measures a saved append to a file that other mounts have open.
 func BenchmarkSyncBesideReaders(b *testing.B) {
 	for _, readerCount := range []int{0, 1, 1200} {

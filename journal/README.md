@@ -422,6 +422,7 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 - [Pushing changes to the kernels of other mounts](pushed-file-versions.md)
 - [A guard for silent mounts, and waits without guesses](cache-guard.md)
 - [Pushes through an MDS restart, and idle files after a fault](pushes-through-restarts.md)
+- [Wait cycles of pushes and truncates](push-wait-cycles.md)
 - [Caching `O_RDWR`, and depending less on tracing](cached-read-write-opens.md)
 - [`ETXTBSY` across hosts](running-programs.md)
 - [The exact client cache](client-cache.md)
