@@ -82,6 +82,15 @@ func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error
 		c.recordSkip(source, &c.summary.NewerCount)
 		return nil
 	}
+	if c.options.ComparesContent && c.isComparable(source, target) {
+		var err error
+		if target.content, err = compareContent(ctx, source, target); err != nil {
+			return err
+		}
+	}
+	if c.options.IsDryRun {
+		return c.planFile(ctx, source, target)
+	}
 	if target.info != nil {
 		c.links.forgetCopy(target.Path)
 	}

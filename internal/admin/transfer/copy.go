@@ -27,7 +27,16 @@ type Options struct {
 	// IsArchive also keeps owners, user xattrs and hard links. It needs IsRecursive.
 	IsArchive bool
 	// IsUpdate skips the targets that are complete or newer, so that a copy can resume.
-	IsUpdate          bool
+	IsUpdate bool
+	// ComparesContent skips the targets that have their source's content, and no others. With IsUpdate, newer ones stay too.
+	ComparesContent bool
+	// DeletesExtraneous deletes what the target directories have and the source lacks. It needs IsRecursive and one source.
+	DeletesExtraneous bool
+	// Exclusions select the paths that are neither copied nor deleted.
+	Exclusions []Exclusion
+	// IsDryRun changes nothing. ReportPlan, if not nil, is then called serially for each change that the copy would make.
+	IsDryRun          bool
+	ReportPlan        func(action Action, targetPath string)
 	ParallelFileCount int
 	// ReportProgress, if not nil, is called concurrently for each chunk that was copied.
 	ReportProgress func(byteCount int)
@@ -44,6 +53,8 @@ type Summary struct {
 	// CurrentCount and NewerCount count the files that Options.IsUpdate skipped.
 	CurrentCount uint64 `json:"current_count"`
 	NewerCount   uint64 `json:"newer_count"`
+	// DeletedCount includes directories.
+	DeletedCount uint64 `json:"deleted_count"`
 }
 
 // copier is the state of one Copy. One goroutine walks the sources and creates
@@ -51,6 +62,10 @@ type Summary struct {
 // memory use depends on the depth of a tree and on its hard links, but not on its size.
 type copier struct {
 	options Options
+	// replacesNewer means that only Options.ComparesContent has set Options.IsUpdate.
+	replacesNewer bool
+	// sourceRoot is the source argument that the walk is in.
+	sourceRoot entry
 	// destination is the last argument of Copy.
 	destination Location
 	workers     errgroup.Group
@@ -77,6 +92,10 @@ type pendingDirectory struct {
 	parent *pendingDirectory
 	// isNew means that this Copy created the directory, so no target in it exists.
 	isNew bool
+	// isDeletedByName has the entries that deleteExtraneous has deleted, or would have in a dry run.
+	isDeletedByName map[string]bool
+	// components is the argument of isExcluded.
+	components []string
 	// temporaries holds the temporary files of earlier copies. Only an update lists them.
 	temporaries temporaryTable
 	// referenceCount counts the walk and the unfinished entries.
@@ -87,11 +106,16 @@ type pendingDirectory struct {
 // does, it continues after a path fails: such failures are counted in the
 // Summary, and the error is only for an invalid destination or the end of ctx.
 func Copy(ctx context.Context, sources []Location, destination Location, options Options) (Summary, error) {
+	if options.DeletesExtraneous && (!options.IsRecursive || len(sources) != 1) {
+		// One source's deletions would remove the copies of another.
+		return Summary{}, fmt.Errorf("--delete with %d sources, expected one source and -r or -a", len(sources))
+	}
 	resolved, err := resolveDestination(ctx, destination, len(sources))
 	if err != nil {
 		return Summary{}, err
 	}
 	c := &copier{options: options, destination: destination, links: newLinkTable(), postponedNames: map[inodePair][]postponedName{}}
+	c.replacesNewer, c.options.IsUpdate = !options.IsUpdate, options.IsUpdate || options.ComparesContent
 	c.workers.SetLimit(cmp.Or(options.ParallelFileCount, DefaultParallelFileCount))
 	isTargetUsed := make(map[string]bool)
 	for _, source := range sources {
@@ -122,6 +146,9 @@ func (c *copier) copyArgument(ctx context.Context, location Location, destinatio
 	}
 	if isTargetUsed[target.Path] && !source.info.IsDir() {
 		return fmt.Errorf("%s would overwrite %s, which is the copy of another source", source.Path, target.Path)
+	}
+	if c.sourceRoot = source; c.isExcluded(listComponents(source, nil), source.info.IsDir()) {
+		return nil
 	}
 	isTargetUsed[target.Path] = true
 	if source.info.IsDir() {
@@ -163,7 +190,7 @@ func (c *copier) copyEntry(ctx context.Context, source entry, target Location, p
 // inspectTarget follows a symbolic link in a recursive copy only if that is the
 // destination itself, so that no link inside it can redirect writes out of its tree.
 func (c *copier) inspectTarget(ctx context.Context, source entry, location Location, parent *pendingDirectory) (entry, error) {
-	if parent != nil && parent.isNew {
+	if parent != nil && (parent.isNew || parent.isDeletedByName[path.Base(location.Path)]) {
 		return entry{Location: location}, nil
 	}
 	isWrittenThrough := !c.options.IsRecursive || location == c.destination && !source.isSymlink()
@@ -179,7 +206,8 @@ func (c *copier) inspectTarget(ctx context.Context, source entry, location Locat
 }
 
 func (c *copier) copyDirectory(ctx context.Context, source entry, location Location, parent *pendingDirectory) error {
-	if parent != nil {
+	// In a dry run, a new destination does not exist.
+	if parent != nil && parent.root.info != nil {
 		if isDestination, err := isSameFile(ctx, source, parent.root); err != nil || isDestination {
 			return cmp.Or(err, fmt.Errorf("cannot copy a directory into itself: %s is the destination", source.Path))
 		}
@@ -188,17 +216,13 @@ func (c *copier) copyDirectory(ctx context.Context, source entry, location Locat
 	if err != nil {
 		return err
 	}
-	directory := &pendingDirectory{source: source, target: location, parent: parent, isNew: target.info == nil}
-	if directory.isNew {
-		if err := location.FileSystem.Mkdir(ctx, location.Path, ownerPermissions); err != nil {
-			return err
-		}
-	} else {
-		directory.temporaries = c.listTemporaries(ctx, location)
+	directory := &pendingDirectory{source: source, target: location, parent: parent, isNew: target.info == nil, components: listComponents(source, parent)}
+	if err := c.prepareDirectory(ctx, directory, target); err != nil {
+		return err
 	}
 	if parent != nil {
 		directory.root = parent.root
-	} else if directory.root, err = statEntry(ctx, location, true); err != nil {
+	} else if directory.root, err = statEntry(ctx, location, true); err != nil && !(c.options.IsDryRun && directory.isNew) {
 		return err
 	}
 	parent.acquire()
@@ -209,10 +233,36 @@ func (c *copier) copyDirectory(ctx context.Context, source entry, location Locat
 			return err
 		}
 		child, childTarget := entry{Location: source.join(info.Name()), info: info}, location.join(info.Name())
+		if len(c.options.Exclusions) > 0 && c.isExcluded(listComponents(child, directory), info.IsDir()) {
+			continue
+		}
 		c.recordError(ctx, directory.temporaries.removeFiles(ctx, child, childTarget))
 		c.copyEntry(ctx, child, childTarget, directory)
 	}
 	return nil
+}
+
+// prepareDirectory creates the target, or else clears it of extraneous entries.
+func (c *copier) prepareDirectory(ctx context.Context, directory *pendingDirectory, target entry) error {
+	switch {
+	case directory.isNew && c.options.IsDryRun:
+		c.reportPlan(ActionMkdir, target.Location)
+		return nil
+	case directory.isNew:
+		return target.FileSystem.Mkdir(ctx, target.Path, ownerPermissions)
+	}
+	directory.temporaries = c.listTemporaries(ctx, target.Location)
+	if !c.options.DeletesExtraneous {
+		return nil
+	}
+	err := c.checkOutsideSource(ctx, target)
+	if err == nil && directory.parent == nil {
+		err = c.checkAncestorsOutsideSource(ctx, target)
+	}
+	if err != nil {
+		return err
+	}
+	return c.deleteExtraneous(ctx, directory, target)
 }
 
 // acquire does nothing on a nil directory.
@@ -227,7 +277,7 @@ func (c *copier) release(ctx context.Context, directory *pendingDirectory) {
 	for ; directory != nil && directory.referenceCount.Add(-1) == 0; directory = directory.parent {
 		// A destination that only receives a source's contents keeps its attributes.
 		// An interrupted copy leaves the directory writable for its resumption.
-		if path.Base(directory.target.Path) != "." && ctx.Err() == nil {
+		if path.Base(directory.target.Path) != "." && ctx.Err() == nil && !c.options.IsDryRun {
 			c.recordError(ctx, c.copyAttributes(ctx, directory.source, directory.target))
 		}
 		c.updateSummary(func(summary *Summary) { summary.DirectoryCount++ })

@@ -73,6 +73,8 @@ type entry struct {
 	isWrittenThrough bool
 	// hasOneSource means that every name of a target is known to be the target of the same source file.
 	hasOneSource bool
+	// content is set for a target with Options.ComparesContent.
+	content contentState
 }
 
 // statEntry returns the entry at location. After an error, its info is nil.

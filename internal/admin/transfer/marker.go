@@ -98,7 +98,19 @@ func checkPartialCopy(ctx context.Context, source, target entry) error {
 }
 
 // hasOnlySourceBytes reports whether each byte of target equals that of source, or is zero, as an unwritten one is.
-func hasOnlySourceBytes(ctx context.Context, source, target entry) (_ bool, err error) {
+func hasOnlySourceBytes(ctx context.Context, source, target entry) (bool, error) {
+	return compareChunks(ctx, source, target, func(sourceChunk, targetChunk []byte) bool {
+		for index, value := range targetChunk {
+			if value != 0 && value != sourceChunk[index] {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// compareChunks reports whether isMatch holds for each chunk of target, and that range of source.
+func compareChunks(ctx context.Context, source, target entry, isMatch func(sourceChunk, targetChunk []byte) bool) (_ bool, err error) {
 	sourceFile, err := openKeepingAccessTime(ctx, source)
 	if err != nil {
 		return false, err
@@ -118,10 +130,8 @@ func hasOnlySourceBytes(ctx context.Context, source, target entry) (_ bool, err 
 		if err := cmp.Or(ctx.Err(), sourceErr, targetErr); err != nil {
 			return false, err
 		}
-		for index, value := range targetChunk[:byteCount] {
-			if value != 0 && value != sourceChunk[index] {
-				return false, nil
-			}
+		if !isMatch(sourceChunk[:byteCount], targetChunk[:byteCount]) {
+			return false, nil
 		}
 	}
 	return true, nil

@@ -25,9 +25,9 @@ func makeTemporaryLocation(target Location) Location {
 // temporaryTable holds the names of one directory's temporary files, by their stems.
 type temporaryTable map[string][]string
 
-// listTemporaries returns nil unless the copy is an update.
+// listTemporaries returns nil unless the copy is an update that may remove them.
 func (c *copier) listTemporaries(ctx context.Context, directory Location) temporaryTable {
-	if !c.options.IsUpdate {
+	if !c.options.IsUpdate || c.options.IsDryRun {
 		return nil
 	}
 	table := temporaryTable{}

@@ -14,7 +14,7 @@ import (
 
 // isNewer reports whether an update keeps target because it was changed after source, other than by an interrupted overwrite.
 func (c *copier) isNewer(ctx context.Context, source, target entry) (bool, error) {
-	isNewer := c.isComparable(source, target) && target.info.ModTime().After(source.info.ModTime())
+	isNewer := !c.replacesNewer && c.isComparable(source, target) && target.info.ModTime().After(source.info.ModTime())
 	if !isNewer || !target.info.Mode().IsRegular() {
 		return isNewer, nil
 	}
@@ -28,6 +28,9 @@ func (c *copier) isNewer(ctx context.Context, source, target entry) (bool, error
 // isCurrent reports whether an update keeps target as a complete copy of source.
 // A copy gets its source's mtime only together with all its content.
 func (c *copier) isCurrent(source, target entry) bool {
+	if target.content != contentUncompared {
+		return target.content == contentEqual
+	}
 	return c.isComparable(source, target) && target.info.ModTime().Equal(source.info.ModTime()) &&
 		target.info.Mode().Type() == source.info.Mode().Type() && target.info.Size() == source.info.Size()
 }
@@ -119,7 +122,7 @@ func isCallerInGroup(groupID uint32) bool {
 // without the mtime, and a resumption must not hide an earlier failure to set them.
 func (c *copier) skipCurrent(ctx context.Context, source, target entry) error {
 	c.recordSkip(source, &c.summary.CurrentCount)
-	if !c.options.IsArchive || target.hasOwnerOf(source) && hasPermissionsOf(target, source) && hasXattrsOf(ctx, target, source) {
+	if !c.needsAttributes(ctx, source, target) {
 		return nil
 	}
 	// The target keeps its atime, because it may have been read since it was copied.
@@ -136,6 +139,12 @@ func (c *copier) skipCurrent(ctx context.Context, source, target entry) error {
 		return err
 	}
 	return c.updateAttributes(ctx, source, target.Location, time.Time{})
+}
+
+// needsAttributes reports whether skipCurrent changes target.
+func (c *copier) needsAttributes(ctx context.Context, source, target entry) bool {
+	return !target.info.ModTime().Equal(source.info.ModTime()) ||
+		c.options.IsArchive && (!target.hasOwnerOf(source) || !hasPermissionsOf(target, source) || !hasXattrsOf(ctx, target, source))
 }
 
 // hasXattrsOf reports whether target is known to have every xattr of source.

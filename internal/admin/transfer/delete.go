@@ -1,0 +1,117 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// deleteExtraneous precedes the copies into an existing directory. It deletes each entry that the source lacks, or has as
+// a directory while the target does not, or the reverse. It deletes nothing unless it has listed the whole source.
+func (c *copier) deleteExtraneous(ctx context.Context, directory *pendingDirectory, target entry) (err error) {
+	isDirectoryByName := map[string]bool{}
+	for info, err := range directory.source.FileSystem.ListDirectory(ctx, directory.source.Path) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		isDirectoryByName[info.Name()] = info.IsDir()
+	}
+	directory.isDeletedByName, _, err = c.deleteEntries(ctx, target, directory.components, func(info fs.FileInfo) bool {
+		isDirectory, exists := isDirectoryByName[info.Name()]
+		// A concurrent copy may be writing a temporary file.
+		return exists && isDirectory == info.IsDir() || strings.HasPrefix(info.Name(), temporaryPrefix)
+	})
+	return err
+}
+
+// deleteEntries deletes the trees in directory that are neither kept nor excluded. It records the failures of those, and returns that of its listing.
+func (c *copier) deleteEntries(
+	ctx context.Context, directory entry, components []string, isKept func(fs.FileInfo) bool,
+) (isDeletedByName map[string]bool, isEmpty bool, err error) {
+	var entryCount int
+	var selected []entry
+	for info, err := range directory.FileSystem.ListDirectory(ctx, directory.Path) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, false, err
+		}
+		if entryCount++; !isKept(info) && !c.isExcluded(appendComponent(components, info.Name()), info.IsDir()) {
+			selected = append(selected, entry{Location: directory.join(info.Name()), info: info})
+		}
+	}
+	var mutex sync.Mutex
+	var deletions errgroup.Group
+	deletions.SetLimit(cmp.Or(c.options.ParallelFileCount, DefaultParallelFileCount))
+	isDeletedByName = map[string]bool{}
+	for _, child := range selected {
+		// Directories are visited one at a time, which bounds the goroutines.
+		if child.info.IsDir() && !c.deleteContents(ctx, child, directory, appendComponent(components, child.info.Name())) {
+			continue
+		}
+		deletions.Go(func() error {
+			if c.deleteFile(ctx, child) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				isDeletedByName[child.info.Name()] = true
+			}
+			return nil
+		})
+	}
+	_ = deletions.Wait() // They record their errors.
+	return isDeletedByName, len(isDeletedByName) == entryCount, nil
+}
+
+// deleteContents reports whether directory has become empty.
+func (c *copier) deleteContents(ctx context.Context, directory, parent entry, components []string) (isEmpty bool) {
+	err := c.checkOutsideSource(ctx, directory)
+	if err == nil && directory.getIdentity().Device != parent.getIdentity().Device {
+		err = fmt.Errorf("cannot delete %s: it is a mount point", directory.Path)
+	}
+	if err == nil {
+		_, isEmpty, err = c.deleteEntries(ctx, directory, components, func(fs.FileInfo) bool { return false })
+	}
+	c.recordError(ctx, err)
+	return isEmpty
+}
+
+// checkOutsideSource keeps a deletion from reaching a source that lies inside its own destination.
+func (c *copier) checkOutsideSource(ctx context.Context, directory entry) error {
+	if isSource, err := isSameFile(ctx, c.sourceRoot, directory); err != nil || !isSource {
+		return err
+	}
+	return fmt.Errorf("cannot delete in %s: it is the source", directory.Path)
+}
+
+// checkAncestorsOutsideSource is checkOutsideSource for a destination that may lie inside its own source.
+func (c *copier) checkAncestorsOutsideSource(ctx context.Context, directory entry) error {
+	for {
+		parent, err := statEntry(ctx, directory.join(".."), true)
+		// The copy could not reach the destination through an ancestor that it cannot search.
+		if errors.Is(err, fs.ErrPermission) || err == nil && parent.getInodeKey() == directory.getInodeKey() {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := c.checkOutsideSource(ctx, parent); err != nil {
+			return err
+		}
+		directory = parent
+	}
+}
+
+func (c *copier) deleteFile(ctx context.Context, file entry) (isDeleted bool) {
+	err := ctx.Err()
+	if err == nil && !c.options.IsDryRun {
+		err = file.FileSystem.Remove(ctx, file.Path)
+	}
+	if c.recordError(ctx, err); err == nil {
+		c.updateSummary(func(summary *Summary) { summary.DeletedCount++ })
+		c.reportPlan(ActionDelete, file.Location)
+	}
+	return err == nil
+}
