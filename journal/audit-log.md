@@ -43,7 +43,7 @@ A FUSE mount has `default_permissions`, so a refused `cat` reaches neither the m
 | Infer at GETATTR | It precedes each check, but does not tell an ancestor from the last component. |
 | **Infer at LOOKUP**, from the caller's system call and path | Chosen. It changes no result, and runs only for files that the MDS marks as audited. |
 
-An ambiguous case gives no entry, because a false denial would accuse a user.
+An ambiguous case gives no entry, because a false denial would accuse a user. A caller that the mount cannot trace or model gets a gap entry.
 
 ## A full disk
 

@@ -128,4 +128,16 @@ func TestAuditLogRecordsDenialsOfTheKernel(t *testing.T) {
 		}
 		require.Equal(t, expected, slices.Compact(r.readEntries()), testCase.command)
 	}
+
+	// The mount does not repeat the checks for the root of a user namespace.
+	idMap := []syscall.SysProcIDMap{{HostID: 1001, Size: 1}}
+	command := exec.CommandContext(t.Context(), "sh", "-c", `! cat "$0"`, r.getPath(1, "tree/secret"))
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: syscall.CLONE_NEWUSER, UidMappings: idMap, GidMappings: idMap, GidMappingsEnableSetgroups: true, Credential: new(syscall.Credential),
+	}
+	if err := command.Start(); err != nil {
+		t.Skipf("cannot create a user namespace: %v", err)
+	}
+	require.NoError(t, command.Wait())
+	require.Equal(t, []string{"1001 gap /tree this mount cannot detect all denials of this user in the next hour unknown"}, r.readEntries())
 }

@@ -67,6 +67,7 @@ func TestAuditLogRecordsGoClientsAndOperators(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EACCES)
 	_, err = files.ReadFile(other, "/tree/run/reads")
 	require.ErrorIs(t, err, syscall.EACCES)
+	require.ErrorIs(t, files.WriteFile(other, "/tree/reads", nil, 0o600), syscall.EACCES)
 	require.ErrorIs(t, files.Chmod(other, "/tree/reads", 0o644), syscall.EPERM)
 	require.ErrorIs(t, files.Remove(other, "/tree/reads"), syscall.EACCES)
 	list, err := client.ParseACL("u::rw,u:5002:r,g::-,m::r,o::-")
@@ -79,9 +80,9 @@ func TestAuditLogRecordsGoClientsAndOperators(t *testing.T) {
 	_, err = files.ReadFile(other, "/.snapshot/monday/tree/reads")
 	require.NoError(t, err)
 	require.Equal(t, []string{
-		"open /tree/reads denied", "open /tree/run/reads denied", "chmod /tree/reads denied", "delete /tree/reads denied", "open /.snapshot/monday/tree/reads ok",
+		"open /tree/reads denied", "open /tree/run/reads denied", "open /tree/reads denied", "chmod /tree/reads denied", "delete /tree/reads denied", "open /.snapshot/monday/tree/reads ok",
 	}, c.summarizeAuditLog("--user", "5002"))
-	last := c.readAuditLog("--user", "5002")[4]
+	last := c.readAuditLog("--user", "5002")[5]
 	require.Equal(t, auditLine{Time: last.Time, UID: new(uint32(5002)), Host: "127.0.0.1", Operation: "open", Path: last.Path, Detail: "read", Result: "ok"}, last)
 	require.Equal(t, []auditLine{last}, c.readAuditLog("--since", last.Time.Format(time.RFC3339Nano)))
 
@@ -93,7 +94,7 @@ func TestAuditLogRecordsGoClientsAndOperators(t *testing.T) {
 	c.runCommand("trash", "purge", "/tree")
 	require.Equal(t, []string{
 		"audit enable /tree ok", "trash enable /tree ok", "create /tree/run ok", "create /tree/run/\ufffd ok", "rename /tree/run/\ufffd ok",
-		"open /tree/reads denied", "open /tree/run/reads denied", "chmod /tree/reads denied", "delete /tree/reads denied", "setacl /tree/reads ok",
+		"open /tree/reads denied", "open /tree/run/reads denied", "open /tree/reads denied", "chmod /tree/reads denied", "delete /tree/reads denied", "setacl /tree/reads ok",
 		"delete /tree/reads ok", "trash restore /tree/reads ok", "audit disable /tree/run failed", "delete /tree/reads ok", "delete /tree/run ok", "trash purge /tree ok",
 	}, c.summarizeAuditLog("--path", "/tree"))
 	require.Contains(t, c.runCommand("audit", "log"), `/tree/run/\xff -> /tree/reads`)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -17,6 +18,9 @@ import (
 // The kernel checks permissions itself, and sends no request for a call that it refuses. But it caches no names,
 // so it first looks up each component of the call's paths. In an audited tree, the mount repeats the kernel's check
 // at each LOOKUP, with the caller's system call, and reports a denial before it replies. That changes no result.
+
+// auditGapInterval is the period that one gap entry of a user covers.
+const auditGapInterval = time.Hour
 
 // entryCheck is the kernel's check of one looked-up entry.
 type entryCheck struct {
@@ -47,23 +51,39 @@ func (fs *fileSystem) reportKernelDenial(ctx context.Context, header *fuse.InHea
 	if err != nil {
 		return // The directory is gone or the call is interrupted, so that fails for another reason.
 	}
-	call := readSystemCall(header.Pid).decodePathCall()
+	traced, cached := readSystemCall(header.Pid), fs.credentials.getContext(header.Caller)
+	if traced.number == -1 || traced.number == unix.SYS_IO_URING_ENTER || cached.hasHiddenGroups || cached.capabilities != nil {
+		fs.reportAuditGap(ctx, header, denial{parent.Handle, name, auditlog.Gap, syscall.EACCES})
+		return
+	}
+	call := traced.decodePathCall()
 	findDenial := func(credentials *callerContext) denial {
-		if credentials.hasHiddenGroups || credentials.capabilities != nil {
-			return denial{}
-		}
 		caller := acl.Caller{UID: credentials.UID, GID: credentials.GID, Groups: credentials.Groups}
 		return entryCheck{caller: caller, name: name, parent: &parent, file: file}.findDenial(call)
 	}
-	if findDenial(fs.credentials.getContext(header.Caller)).errno == 0 {
+	if findDenial(cached).errno == 0 {
 		return
 	}
 	// The cached credentials can lack a new group.
 	if found := findDenial(fs.credentials.readContext(header.Caller)); found.errno != 0 {
-		if err := fs.client.ReportDenial(ctx, found.directory, found.name, found.operation, found.errno); err != nil {
-			fs.logger.Warn("the audit log lacks a denial", "uid", header.Uid, "operation", found.operation, "name", found.name, "error", err)
-		}
+		fs.sendDenial(ctx, header, found)
 	}
+}
+
+// reportAuditGap marks that the mount cannot repeat the kernel's checks for a caller.
+func (fs *fileSystem) reportAuditGap(ctx context.Context, header *fuse.InHeader, gap denial) {
+	latest, found := fs.auditGapTimeByUser.Load(header.Uid)
+	if (!found || time.Since(latest.(time.Time)) > auditGapInterval) && fs.sendDenial(ctx, header, gap) {
+		fs.auditGapTimeByUser.Store(header.Uid, time.Now())
+	}
+}
+
+func (fs *fileSystem) sendDenial(ctx context.Context, header *fuse.InHeader, found denial) (isSent bool) {
+	err := fs.client.ReportDenial(ctx, found.directory, found.name, found.operation, found.errno)
+	if err != nil {
+		fs.logger.Warn("the audit log lacks an entry", "uid", header.Uid, "operation", found.operation, "name", found.name, "error", err)
+	}
+	return err == nil
 }
 
 func (c entryCheck) isPermitted(file *fsclient.Attributes, required acl.Permissions) bool {

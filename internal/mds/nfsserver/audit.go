@@ -163,9 +163,15 @@ func (c *compound) recordDenials(events []auditEvent, status nfs4.Status) {
 			inode, _ := c.namespace.Lookup(namespace.Credentials{}, file, event.subject.Name) // The file need not exist.
 			file = inode.ID
 		}
+		if file != 0 && event.operation == auditlog.Create && c.operations[c.nextIndex].opcode == nfs4.OpOpen {
+			event.operation = auditlog.Open
+		}
 		if c.isEventAudited(event, file) {
 			entry := c.newAuditEntry(event, file)
 			entry.Result, entry.Error = auditlog.Denied, errnoNameByDenial[status]
+			if event.operation == auditlog.Gap {
+				entry.Result, entry.Error, entry.Detail = auditlog.Unknown, "", "this mount cannot detect all denials of this user in the next hour"
+			}
 			c.submitAccessEntry(entry)
 		}
 	}

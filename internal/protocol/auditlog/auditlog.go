@@ -35,9 +35,9 @@ const (
 	SetXattr Operation = "setxattr"
 )
 
-// IsReportable reports whether a mount may report a denial of o.
+// IsReportable reports whether a mount may report a denial of o. Gap stands for the denials that it cannot detect.
 func (o Operation) IsReportable() bool {
-	return slices.Contains([]Operation{Open, Create, Delete, Rename, Truncate, Chmod, Chown, SetACL, Lookup, List}, o)
+	return slices.Contains([]Operation{Open, Create, Delete, Rename, Truncate, Chmod, Chown, SetACL, Lookup, List, Gap}, o)
 }
 
 // Gap is the operation of an entry which states that other entries are missing.
