@@ -39,6 +39,10 @@ func (r *auditReader) readEntries() (entries []string) {
 		if entry["uid"] == float64(os.Getuid()) || strings.Contains(line, `"operation":"audit `) {
 			entry["uid"] = "me"
 		}
+		// A mount that is not root may be unable to trace its callers.
+		if entry["operation"] == "gap" && os.Geteuid() != 0 {
+			continue
+		}
 		var fields []string
 		for _, key := range []string{"uid", "operation", "path", "new_path", "detail", "result", "error"} {
 			if value, found := entry[key]; found {
