@@ -222,7 +222,7 @@ func (c *copier) copyDirectory(ctx context.Context, source entry, location Locat
 	}
 	if parent != nil {
 		directory.root = parent.root
-	} else if directory.root, err = statEntry(ctx, location, true); err != nil && !(c.options.IsDryRun && directory.isNew) {
+	} else if directory.root, err = statEntry(ctx, location, true); err != nil && (!c.options.IsDryRun || !directory.isNew) {
 		return err
 	}
 	parent.acquire()
