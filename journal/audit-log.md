@@ -30,7 +30,9 @@ command now states its host name.
 
 A mount reuses idle opens. It could report them in batches, but a crash would lose the batch, and older mounts would report nothing. Instead, the OPEN of
 an audited file returns the flag that already forbids reuse under a quota. `audit enable`, and the move of a directory into a tree, discard all caches.
-The cost is one commit for each open.
+The cost is one commit for each open. A repeated open and close on a mount took a median of 4.9 to 6.1 ms in an audited tree, and 0.19 to 0.53 ms
+beside it (three alternating runs of 300, one member, 32 cores at a load average above 200, so only the ratio means much). The nightly load was not measured.
+Without the flag, or without either discard, `TestAuditLogRecordsCachedOpensAndChangesOfMounts` failed in 3 of 3 runs.
 
 ## Denials that a kernel decides
 
