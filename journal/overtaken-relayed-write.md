@@ -5,7 +5,7 @@
 ## Cause
 
 A COMMIT waited until no WRITE had come for its holes for 2 s, and a reader for 2 s more. That assumed that Linux sends the WRITEs of one thread in order.
-With the guest stopped for 80 of every 100 ms, 1 of 3 runs gave the same result, and a trace of the MDS showed the MiB 9, 11, 12, ... 63, 10, 64.
+With the guest stopped for 80 of every 100 ms, 1 of 3 runs gave the same result (the others were ended after 500 WRITEs), and a trace of the MDS showed the MiB 9, 11, 12, ... 63, 10, 64.
 No request had been refused. WRITE 10 came 41 s late, behind 115 others, and the COMMIT had given up while they were arriving.
 
 That position is the end of the host's 64 session slots. We infer that the worker of that call was preempted before it joined the transmit queue.
@@ -39,7 +39,7 @@ It still expires if a grant or a truncate is waiting for it, because the delayed
 
 ## A stalled host
 
-With over 300 runnable threads on 32 cores, `linux/header-write-reveals-hidden-tail` once read 2 MiB of zeros from a mount with `sync`. In one of five throttled runs, a COMMIT
+With over 300 runnable threads on 32 cores, `linux/header-write-reveals-hidden-tail` once read 2 MiB of zeros from a mount with `sync`. In one of five throttled runs, three of which were ended early, a COMMIT
 arrived before an earlier WRITE of the same `write`, and timed out while the guest was silent. We infer that the periodic write-back had sent it. The WRITE came within the
 reader's 2 s, so none of those runs gave zeros. Gaps in the XIDs could prolong that wait, but not for a call without a slot. That was not built.
 
