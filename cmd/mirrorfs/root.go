@@ -84,6 +84,8 @@ func newRootCommand() *cobra.Command {
 		newHostCommand(global),
 		newMemberCommand(global),
 		newQuotaCommand(global),
+		newDiskUsageCommand(global),
+		newFindCommand(global),
 		newTrashCommand(global),
 		newAuditCommand(global),
 		newSnapshotCommand(global),

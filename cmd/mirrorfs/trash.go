@@ -19,8 +19,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/undelete"
 )
 
-const defaultRetention = 7 * 24 * time.Hour
-
 // retentionReport is an admin.Retention whose path prints as text.
 type retentionReport struct {
 	jsonPath
@@ -117,7 +115,7 @@ When space runs short, the oldest files leave the trash early.`,
 				"Files deleted below %s stay in the trash for %s.", directory, formatRetention(retention))
 		}),
 	}
-	command.Flags().DurationVar(&retention, "retention", defaultRetention, "how long to keep a deleted file")
+	command.Flags().DurationVar(&retention, "retention", admin.DefaultRetention, "how long to keep a deleted file")
 	return command
 }
 

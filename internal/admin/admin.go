@@ -20,6 +20,7 @@ type Backend interface {
 	Members
 	Operations
 	Snapshots
+	Space
 	StopChecks
 	Trash
 	ServerStates

@@ -64,6 +64,7 @@ func NewHandler(backend Backend) http.Handler {
 	registerMembers(mux, backend)
 	registerOperations(mux, backend)
 	registerSnapshots(mux, backend)
+	registerSpace(mux, backend)
 	registerStopChecks(mux, backend)
 	registerTrash(mux, backend)
 	registerAudit(mux, backend)

@@ -42,6 +42,7 @@ func newOperatorServer(s *service) *operatorServer {
 		IsMetadataFull: &s.nfs.IsMetadataFull, AuditLog: s.nfs.GetAuditLog(), DiscardClientCaches: s.nfs.DiscardClientCaches,
 		Usage: &accounting.Sampler{Ledger: s.nfs.GetLedger(), TakeServerReports: s.registry.TakeUsageReports},
 	}
+	backend.RemoveClosedFile = s.nfs.RemoveClosedFile
 	if s.config.History != nil {
 		backend.EncodeHistory = s.config.History.EncodeHistory
 	}

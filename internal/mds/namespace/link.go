@@ -88,6 +88,18 @@ func (n *Namespace) RemoveOfType(caller Credentials, location Location, expected
 	if err != nil {
 		return RemoveResult{}, err
 	}
+	return n.removeCheckedName(caller, location, destination, hook, func(file *Inode) error {
+		if expectedType != AnyType && file.Type != expectedType {
+			return ErrTypeMismatch
+		}
+		return nil
+	})
+}
+
+// removeCheckedName removes location unless checkFile, which runs under the lock of its file, returns an error.
+func (n *Namespace) removeCheckedName(
+	caller Credentials, location Location, destination trashDestination, hook BatchHook, checkFile func(*Inode) error,
+) (RemoveResult, error) {
 	target := resolution{Location: location}
 	t, err := n.lockLocations(caller, 0, 0, &target)
 	if err != nil {
@@ -97,8 +109,8 @@ func (n *Namespace) RemoveOfType(caller Credentials, location Location, expected
 	if target.file == nil {
 		return RemoveResult{}, syscall.ENOENT
 	}
-	if expectedType != AnyType && target.file.Type != expectedType {
-		return RemoveResult{}, ErrTypeMismatch
+	if err := checkFile(target.file); err != nil {
+		return RemoveResult{}, err
 	}
 	if err := caller.checkUnlink(target.directory, target.file); err != nil {
 		return RemoveResult{}, err

@@ -251,6 +251,29 @@ func (a AuditedBackend) RestoreTrash(ctx context.Context, restorations []admin.R
 	return results, err
 }
 
+// DeleteFoundFiles implements admin.Backend, with an entry for each file that it has not skipped.
+func (a AuditedBackend) DeleteFoundFiles(ctx context.Context, files []admin.FoundFile) (results []admin.DeletionResult, err error) {
+	candidates := make([]auditlog.Entry, len(files))
+	for index, file := range files {
+		candidates[index] = auditlog.Entry{Operation: "find --delete", Path: file.Path}
+	}
+	err = a.runCommand(ctx, candidates, func(entries *[]auditlog.Entry) error {
+		results, err = a.Backend.DeleteFoundFiles(ctx, files)
+		*entries = nil
+		for index, result := range results {
+			entry := candidates[index]
+			if result.Outcome == admin.DeletionFailed {
+				entry.Result, entry.Error = auditlog.Failed, result.Failure
+			} else if result.Outcome != admin.FileDeleted {
+				continue
+			}
+			*entries = append(*entries, entry)
+		}
+		return err
+	})
+	return results, err
+}
+
 // SetAuditedTree implements admin.Backend.
 func (a AuditedBackend) SetAuditedTree(ctx context.Context, tree admin.AuditedTree) error {
 	command := selectCommand(tree.IsEnabled, "audit enable", "audit disable")

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
@@ -59,6 +60,8 @@ type Backend struct {
 	EncodeHistory func() (json.RawMessage, error)
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.
 	AwaitInvalidations func()
+	// RemoveClosedFile is that of the NFS server.
+	RemoveClosedFile func(filePath string, expected namespace.FileVersion, defaultRetention time.Duration) error
 	// IsMetadataFull receives the result of the reports in diskByMember.
 	IsMetadataFull *atomic.Bool
 
