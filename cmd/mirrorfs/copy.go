@@ -41,6 +41,10 @@ When the command succeeds, every file that it wrote to the cluster is saved on a
 			if options.ParallelFileCount < 1 || options.ParallelFileCount > transfer.MaxParallelFileCount {
 				return fmt.Errorf("--parallel %d, expected 1 to %d", options.ParallelFileCount, transfer.MaxParallelFileCount)
 			}
+			// An unset variable after remotePrefix would select the whole cluster.
+			if options.DeletesExtraneous && slices.ContainsFunc(arguments, isEmptyPath) {
+				return errEmptyPath
+			}
 			for _, pattern := range excludedPatterns {
 				exclusion, err := transfer.ParseExclusion(pattern)
 				if err != nil {

@@ -151,6 +151,7 @@ func TestFileCommands(t *testing.T) {
 		requireFailure(t, cluster, "refusing to remove", "rm", "-r", "/")
 		requireFailure(t, cluster, "refusing to remove", "rm", "-r", "/removed/..")
 		requireFailure(t, cluster, "a path is empty", "rm", "-r", "")
+		requireFailure(t, cluster, "a path is empty", "cp", "-r", "--delete", "--dry-run", t.TempDir()+"/.", remotePrefix)
 		requireFailure(t, cluster, "/missing: no such file", "rm", "-r", "/missing", "/removed")
 		requireFailure(t, cluster, "/removed: no such file", "stat", "/removed")
 		runCommand(t, cluster, "rm", "-f", "/missing")

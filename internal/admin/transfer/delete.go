@@ -15,17 +15,17 @@ import (
 // deleteExtraneous precedes the copies into an existing directory. It deletes each entry that the source lacks, or has as
 // a directory while the target does not, or the reverse. It deletes nothing unless it has listed the whole source.
 func (c *copier) deleteExtraneous(ctx context.Context, directory *pendingDirectory, target entry) (err error) {
-	isDirectoryByName := map[string]bool{}
+	typeByName := map[string]fs.FileMode{}
 	for info, err := range directory.source.FileSystem.ListDirectory(ctx, directory.source.Path) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		isDirectoryByName[info.Name()] = info.IsDir()
+		typeByName[info.Name()] = info.Mode().Type()
 	}
 	directory.isDeletedByName, _, err = c.deleteEntries(ctx, target, directory.components, func(info fs.FileInfo) bool {
-		isDirectory, exists := isDirectoryByName[info.Name()]
-		// A concurrent copy may be writing a temporary file.
-		return exists && isDirectory == info.IsDir() || strings.HasPrefix(info.Name(), temporaryPrefix)
+		sourceType, exists := typeByName[info.Name()]
+		// No copy would replace the target of a device or a socket. A concurrent copy may be writing a temporary file.
+		return exists && (sourceType.IsDir() == info.IsDir() || isDeviceOrSocket(sourceType)) || strings.HasPrefix(info.Name(), temporaryPrefix)
 	})
 	return err
 }
@@ -69,14 +69,22 @@ func (c *copier) deleteEntries(
 // deleteContents reports whether directory has become empty.
 func (c *copier) deleteContents(ctx context.Context, directory, parent entry, components []string) (isEmpty bool) {
 	err := c.checkOutsideSource(ctx, directory)
-	if err == nil && directory.getIdentity().Device != parent.getIdentity().Device {
-		err = fmt.Errorf("cannot delete %s: it is a mount point", directory.Path)
+	if err == nil {
+		err = checkSameMount(directory, parent)
 	}
 	if err == nil {
 		_, isEmpty, err = c.deleteEntries(ctx, directory, components, func(fs.FileInfo) bool { return false })
 	}
 	c.recordError(ctx, err)
 	return isEmpty
+}
+
+func checkSameMount(directory, parent entry) error {
+	isMountRoot, err := directory.FileSystem.IsMountRoot(directory.Path)
+	if isMountRoot || directory.getIdentity().Device != parent.getIdentity().Device {
+		return fmt.Errorf("cannot delete %s: it is a mount point", directory.Path)
+	}
+	return err
 }
 
 // checkOutsideSource keeps a deletion from reaching a source that lies inside its own destination.

@@ -3,7 +3,6 @@ package transfer
 import (
 	"context"
 	"fmt"
-	"io/fs"
 )
 
 // Action is what a copy would do to a target.
@@ -26,7 +25,7 @@ func (c *copier) reportPlan(action Action, target Location) {
 // planFile is copyOrLinkFile for a dry run, and a target that is not newer.
 func (c *copier) planFile(ctx context.Context, source, target entry) error {
 	switch {
-	case c.options.IsRecursive && source.info.Mode().Type()&^(fs.ModeSymlink|fs.ModeNamedPipe) != 0:
+	case c.options.IsRecursive && isDeviceOrSocket(source.info.Mode()):
 		return fmt.Errorf("cannot copy %s: it is a device or a socket", source.Path)
 	case !c.isCurrent(source, target):
 		c.reportPlan(ActionCopy, target.Location)

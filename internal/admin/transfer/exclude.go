@@ -17,11 +17,20 @@ type Exclusion struct {
 // anyComponents matches any number of components.
 const anyComponents = "**"
 
+// negationReplacer converts negated classes to the syntax of path.Match, and skips escaped characters.
+var negationReplacer = strings.NewReplacer(`\\`, `\\`, `\[`, `\[`, "[!", "[^")
+
 // ParseExclusion parses a pattern that matches the last components of a path. With a leading "/" it must match
 // the whole path, and with a trailing one it matches only directories.
 func ParseExclusion(pattern string) (Exclusion, error) {
+	if pattern == "!" || strings.HasPrefix(pattern, "- ") || strings.HasPrefix(pattern, "+ ") {
+		return Exclusion{}, fmt.Errorf("pattern %q is a filter rule of rsync, expected a name", pattern)
+	}
 	trimmed := strings.Trim(pattern, "/")
-	exclusion := Exclusion{components: strings.Split(strings.ReplaceAll(trimmed, "[!", "[^"), "/"), matchesOnlyDirectories: strings.HasSuffix(pattern, "/")}
+	if !strings.ContainsAny(pattern, "*?[") {
+		trimmed = strings.ReplaceAll(trimmed, `\`, `\\`) // As in rsync, a backslash escapes only in a pattern with a wildcard.
+	}
+	exclusion := Exclusion{components: strings.Split(negationReplacer.Replace(trimmed), "/"), matchesOnlyDirectories: strings.HasSuffix(pattern, "/")}
 	for _, component := range exclusion.components {
 		_, err := path.Match(component, "")
 		if err != nil || component == "" || component == "." || component == ".." || strings.Contains(component, "[:") ||

@@ -43,6 +43,8 @@ type FileSystem interface {
 	RemoveXattr(ctx context.Context, path, name string) error
 	// GetChangeTime returns the current ctime in nanoseconds, never an outdated one from a cache.
 	GetChangeTime(ctx context.Context, path string, followsLink bool) (int64, error)
+	// IsMountRoot also recognizes a bind mount, which can have the device of its parent.
+	IsMountRoot(path string) (bool, error)
 	// ReadACLs returns the ACLs of the file with info, or ENOTSUP if its file system has none.
 	ReadACLs(path string, info fs.FileInfo) (acl.Extension, error)
 	// GetIdentity extracts the identity from one of this file system's results.

@@ -192,6 +192,13 @@ func (Local) GetChangeTime(_ context.Context, path string, followsLink bool) (in
 	return time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)).UnixNano(), wrapPathError("statx", path, err)
 }
 
+// IsMountRoot implements FileSystem. It returns false before Linux 5.8.
+func (Local) IsMountRoot(path string) (bool, error) {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, 0, &status)
+	return status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, wrapPathError("statx", path, err)
+}
+
 // GetAccessTime implements FileSystem.
 func (Local) GetAccessTime(info fs.FileInfo) time.Time {
 	return time.Unix(info.Sys().(*syscall.Stat_t).Atim.Unix())

@@ -105,3 +105,5 @@ func (e entry) getIdentity() Identity { return e.FileSystem.GetIdentity(e.info) 
 func (e entry) hasOwnerOf(other entry) bool {
 	return e.getIdentity().UID == other.getIdentity().UID && e.getIdentity().GID == other.getIdentity().GID
 }
+
+func isDeviceOrSocket(mode fs.FileMode) bool { return mode&(fs.ModeDevice|fs.ModeSocket) != 0 }

@@ -113,6 +113,8 @@ func (r remote) getAttributes(ctx context.Context, name string, followsLink bool
 	return file.info.Sys().(*client.Attributes), nil
 }
 
+func (remote) IsMountRoot(string) (bool, error) { return false, nil }
+
 func (r remote) GetChangeTime(ctx context.Context, name string, followsLink bool) (int64, error) {
 	attributes, err := r.getAttributes(ctx, name, followsLink)
 	if err != nil {

@@ -57,7 +57,7 @@ func TestExclusionsMatchAsInRsync(t *testing.T) {
 			require.Equal(t, test.expected, strings.Join(listFiles(t, "target", false), " "))
 		})
 	}
-	for _, pattern := range []string{"", "/", "[a", "a//b", "./a", "a**", "[[:digit:]]"} {
+	for _, pattern := range []string{"", "/", "[a", "a//b", "./a", "a**", "[[:digit:]]", "- *.log", "+ a", "!"} {
 		_, err := ParseExclusion(pattern)
 		require.ErrorContains(t, err, "expected a name", pattern)
 	}
@@ -112,6 +112,31 @@ func TestDeleteKeepsSourceAndTargetsOfUnreadableSource(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, summary.ErrorCount)
 	require.Equal(t, []string{"c"}, listFiles(t, "target", false))
+}
+
+func TestDeleteKeepsExcludedNameWithSpecialCharacters(t *testing.T) {
+	for pattern, name := range map[string]string{`a\b`: `a\b`, `a\\?`: `a\b`, `\[!]`: "[!]", `\\[!a]`: `\b`} {
+		createFiles(t, "source/ab", "target/"+name)
+		options := Options{IsRecursive: true, DeletesExtraneous: true, Exclusions: parseExclusions(t, pattern)}
+		require.NoError(t, copyWithOptions(t, Local{}, options, "source/.", "target"))
+		require.ElementsMatch(t, []string{name, "ab"}, listFiles(t, "target", false), pattern)
+	}
+}
+
+// bindMountFileSystem has a bind mount at each directory with the name "bind".
+type bindMountFileSystem struct{ Local }
+
+func (bindMountFileSystem) IsMountRoot(path string) (bool, error) {
+	return filepath.Base(path) == "bind", nil
+}
+
+func TestDeleteKeepsBindMountAndTargetOfSocket(t *testing.T) {
+	createFiles(t, "source/a", "target/old/bind/kept", "target/old/extra", "target/socket/kept")
+	require.NoError(t, syscall.Mknod("source/socket", syscall.S_IFSOCK|0o600, 0))
+	summary, err := Copy(t.Context(), []Location{{Local{}, "source/."}}, Location{bindMountFileSystem{}, "target"}, Options{IsRecursive: true, DeletesExtraneous: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, summary.ErrorCount)
+	require.Equal(t, []string{"a", "old", "old/bind", "old/bind/kept", "socket", "socket/kept"}, listFiles(t, "target", false))
 }
 
 func TestChecksumDecidesByContent(t *testing.T) {
