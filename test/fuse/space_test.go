@@ -191,6 +191,10 @@ func TestFindDeletesOnlyClosedAndUnchangedFiles(t *testing.T) {
 	// A new leader knows no open until its paused client has reclaimed it.
 	require.NoError(t, c.PauseNode("mount1"))
 	c.RestartNode("mds0")
+	waitUntil(t, "the MDS serves", func() bool {
+		_, err := c.Admin().ListQuotas(t.Context())
+		return err == nil
+	})
 	var resumer errgroup.Group
 	resumer.Go(func() error {
 		results, err := c.Admin().DeleteFoundFiles(t.Context(), []admin.FoundFile{{FileVersion: matches[0].FileVersion, Path: []byte(matches[0].Path)}})
