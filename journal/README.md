@@ -499,6 +499,7 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 ## Quotas and usage
 
 - [Directory quotas](directory-quotas.md)
+- [du and find on the MDS](du-and-find.md)
 - [Load by client and user, and a truthful health](usage-accounting.md)
 
 <details><summary>19 other entries</summary>
