@@ -131,6 +131,15 @@ func TestLinuxHostReopensBeforeALockOnlyIfItsSizeIsOutdated(t *testing.T) {
 	}
 }
 
+func TestReadUnderALockNeedsNoFurtherReopenAfterATruncate(t *testing.T) {
+	log := openSharedLog(t)
+	file := putFile(log.linux.file)
+	log.linux.mustCall(file, newOperation(&nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrSize)}, new(nfs4.GetAttrResult)))
+	log.writer.setSize(log.written, 5)
+	require.Equal(t, 2, log.linux.countReopens(), "the reply to the GETATTR can make the host discard the first reopen")
+	log.linux.mustCall(file, newReadOperation(log.linux.stateID, 1))
+}
+
 func TestLockIsReservedDuringASizeRefresh(t *testing.T) {
 	log := openSharedLog(t)
 	log.writer.setSize(log.written, 20)

@@ -24,6 +24,16 @@ func TestEqualVerifiersOfTwoLinuxHostsCreateAFileOnce(t *testing.T) {
 	require.Equal(t, created.file, first.mustOpen(namespace.RootID, args).file)
 }
 
+func TestLinuxHostWithAWriteOpenReopensAlthoughItWasSentTheSize(t *testing.T) {
+	log := openSharedLog(t)
+	file := putFile(log.linux.file)
+	log.writer.setSize(log.written, 5)
+	log.linux.mustCall(file, newOperation(&nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrSize)}, new(nfs4.GetAttrResult)))
+	require.Equal(t, nfs4.ErrBadStateID, log.linux.call(file, newReadOperation(log.linux.stateID, 1)))
+	log.linux.reopenFile()
+	log.linux.mustCall(file, newReadOperation(log.linux.stateID, 1))
+}
+
 func TestLinuxReaderOpensAFileAgainAfterATruncate(t *testing.T) {
 	server := newTestServer(t)
 	reader, writer := server.connect("Linux NFSv4.2 reader"), server.connect("writer")

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -23,14 +21,6 @@ func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID, max
 	}
 	size := min(inode.Size, maxSize)
 	status := c.opens.ExamineCachedSize(c.client, file, stateID, size, inode.WasShortened)
-	if !status.SendTime.IsZero() && c.skipsFlushInRecovery() && len(c.opens.ListWriteOpens(c.client)) > 0 {
-		// A recovery would make other hosts wait much longer, for the files that this one writes.
-		if !contexttime.Sleep(c.ctx, time.Until(status.SendTime.Add(sizerefresh.ReplyTimeout))) {
-			return nfs4.ErrDelay
-		}
-		c.opens.RecordAppliedSize(c.client, file, stateID, status.Sent)
-		status = c.opens.ExamineCachedSize(c.client, file, stateID, size, inode.WasShortened)
-	}
 	if status.HasEndedReopens {
 		c.sizeRefreshes.EndRecovery(time.Now(), c.client, file, c.sequence.HighestSlotID)
 	}

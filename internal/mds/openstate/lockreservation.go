@@ -113,7 +113,7 @@ func (t *Table) admitLockWithSize(f *file, request LockRequest, owner string, pa
 	default:
 		reservation.expiry.Reset(reservationTimeout)
 	}
-	refresh := sizerefresh.Refresh{Cached: parent.cachedSize, Reopens: reservation.reopens}
+	refresh := sizerefresh.Refresh{Cached: parent.cachedSize, Reopens: reservation.reopens, HasPendingBound: parent.sizeBound.IsPending()}
 	if previous := f.beforeTruncate.Load(); previous != nil {
 		refresh.TruncateChange = previous.Change
 	}

@@ -2,7 +2,6 @@ package openstate
 
 import (
 	"slices"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
@@ -36,15 +35,14 @@ const (
 // RecordRevealedSize records that client receives the size of a file.
 func (t *Table) RecordRevealedSize(client clientstate.Key, id object.FileID, version sizerefresh.Version, reply SizeReply) {
 	t.visitHolder(client, id, func(_ *file, h *holder) {
-		now := time.Now()
-		if version.Change >= h.revealed.Change && version != h.revealed {
-			h.revealed, h.revealTime = version, now
+		if version.Change >= h.revealed.Change {
+			h.revealed = version
 		}
 		for _, o := range h.opens {
 			if reply == ReplyToSetAttr {
 				o.sizeBound.RecordApplied(version)
 			} else if reply == ReplyBesideReads || !o.isReopening {
-				o.sizeBound.RecordReply(now, version)
+				o.sizeBound.RecordReply(version)
 			}
 		}
 	})
@@ -69,9 +67,6 @@ func (h *holder) hasWriteOpen() bool {
 type CachedSizeStatus struct {
 	// MayBeTooLarge means that the host may add zeros to a read.
 	MayBeTooLarge bool
-	// Sent corrects the size once the host has applied the reply of SendTime. That time is zero without such a reply, and during reopens.
-	Sent     sizerefresh.Version
-	SendTime time.Time
 	// HasEndedReopens means that the call has ended the recovery that RequestReopen began.
 	HasEndedReopens bool
 }
@@ -82,12 +77,8 @@ func (t *Table) ExamineCachedSize(client clientstate.Key, id object.FileID, stat
 	t.visitOpen(client, id, stateID, func(f *file, o *open) {
 		h, previous := f.holderByClient[client], f.beforeTruncate.Load()
 		switch {
-		case f.hasOutdatedSize(h, size):
+		case f.hasOutdatedSize(h, size), o.sizeBound.IsRestored && wasShortened, previous != nil && o.sizeBound.MayExceed(size, *previous, h.hasWriteOpen()):
 			status.MayBeTooLarge = true
-		case o.sizeBound.IsRestored && wasShortened, previous != nil && o.sizeBound.MayExceed(size, *previous, h.hasWriteOpen()):
-			if status.MayBeTooLarge = true; !o.isReopening {
-				status.Sent, status.SendTime = h.revealed, h.revealTime
-			}
 		default:
 			for _, o := range h.opens {
 				status.HasEndedReopens = status.HasEndedReopens || o.isReopening && !o.isReopenRequested
@@ -99,15 +90,6 @@ func (t *Table) ExamineCachedSize(client clientstate.Key, id object.FileID, stat
 		}
 	})
 	return status
-}
-
-// RecordAppliedSize records that the cache behind stateID has version, or a later one.
-func (t *Table) RecordAppliedSize(client clientstate.Key, id object.FileID, stateID nfs4.StateID, version sizerefresh.Version) {
-	t.visitOpen(client, id, stateID, func(f *file, o *open) {
-		h := f.holderByClient[client]
-		o.sizeBound.RecordApplied(version)
-		o.sizeBound.RecordReply(h.revealTime, h.revealed)
-	})
 }
 
 // RequestReopen reports whether there is an open behind stateID. That open then fails

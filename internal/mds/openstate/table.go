@@ -148,9 +148,8 @@ type holder struct {
 	knownChange uint64
 	// unlinkRemovalCount is the file's NameRemovalCount after the client has removed its last name, or zero.
 	unlinkRemovalCount uint32
-	// revealed is the newest size that the client has received, first at revealTime.
-	revealed   sizerefresh.Version
-	revealTime time.Time
+	// revealed is the newest size that the client has received.
+	revealed sizerefresh.Version
 	// writerCount is the number of opens that have gained write access, closed ones included.
 	writerCount int
 	// usesLocks means that the client has asked for a lock since the latest OPEN for writing of a system call.

@@ -65,6 +65,8 @@ type Refresh struct {
 	TruncateChange uint64
 	// Reopens lists the reopens with a size since the lock was reserved, oldest first.
 	Reopens []Reopen
+	// HasPendingBound is UpperBound.IsPending. The first read under the lock would then cause a recovery of its own, which delays other hosts for longer.
+	HasPendingBound bool
 }
 
 // Reopen is an OPEN of a state recovery, whose reply has Version.
@@ -93,7 +95,7 @@ func (r *Refresh) FindAcceptedVersion(barriers Barriers) (version Version, isFou
 	if barriers.MayHaveTemporaryLink {
 		discardedCount++
 	}
-	if len(reopens) <= discardedCount {
+	if len(reopens) <= discardedCount || r.HasPendingBound {
 		return Version{}, false
 	}
 	return reopens[0].Version, true

@@ -1,7 +1,5 @@
 package sizerefresh
 
-import "time"
-
 // UpperBound limits the size in the cache behind one open. Linux fills a short read with zeros up to that size.
 //
 // Every reply can raise the bound. Only a reply that the host applies before it completes another
@@ -13,15 +11,15 @@ type UpperBound struct {
 	appliedChange uint64
 	// maxSize is the largest size that the host has received since, that one included.
 	maxSize uint64
-	// replyTime is that of the latest reply that a thread may have yet to apply.
-	replyTime time.Time
+	// maxPendingSize is the largest of those sizes that a thread may have yet to apply.
+	maxPendingSize uint64
 	// reopens follow the applied size.
 	reopens []Reopen
 }
 
 // RecordReply records a size that the host applies at an unknown time, or never.
-func (b *UpperBound) RecordReply(now time.Time, version Version) {
-	b.maxSize, b.replyTime = max(b.maxSize, version.Size), now
+func (b *UpperBound) RecordReply(version Version) {
+	b.maxSize, b.maxPendingSize = max(b.maxSize, version.Size), max(b.maxPendingSize, version.Size)
 }
 
 // RecordApplied records a size that the host applies before it completes another read.
@@ -41,7 +39,7 @@ func (b *UpperBound) RecordOpen(version Version) {
 // RecordReopen records the size in the reply to a reopen, during which the host has no read outstanding.
 func (b *UpperBound) RecordReopen(barriers Barriers, reopen Reopen) {
 	// A thread that applies an earlier, larger size just now sets a barrier. That one discards all other such replies.
-	mayBeDiscarded := b.maxSize > reopen.Version.Size && reopen.ArrivalTime.Sub(b.replyTime) < ReplyTimeout
+	mayBeDiscarded := b.maxPendingSize > reopen.Version.Size
 	b.maxSize = max(b.maxSize, reopen.Version.Size)
 	if mayBeDiscarded && len(b.reopens) == 0 {
 		b.reopens = []Reopen{reopen}
@@ -57,6 +55,9 @@ func (b *UpperBound) RecordReopen(barriers Barriers, reopen Reopen) {
 		}
 	}
 }
+
+// IsPending reports whether a reopen has been recorded that lowers the bound only together with a further one.
+func (b *UpperBound) IsPending() bool { return len(b.reopens) > 0 }
 
 // MayExceed reports whether the cached size may be above size because of the truncate that followed beforeTruncate.
 // isWriter means that the host can have raised its size by itself.

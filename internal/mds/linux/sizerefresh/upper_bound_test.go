@@ -17,9 +17,9 @@ func TestOnlyAppliedSizeLowersUpperBound(t *testing.T) {
 		expectedReopenCount int
 	}{
 		{"own truncate", func(b *UpperBound) { b.RecordApplied(current) }, Barriers{}, 0},
-		{"GETATTR after the truncate", func(b *UpperBound) { b.RecordReply(now.Add(-ReplyTimeout), current) }, Barriers{}, 1},
+		{"GETATTR after the truncate", func(b *UpperBound) { b.RecordReply(current) }, Barriers{}, 1},
 		{"further OPEN", func(b *UpperBound) { b.RecordOpen(current) }, Barriers{}, 1},
-		{"GETATTR just before the truncate", func(b *UpperBound) { b.RecordReply(now, beforeTruncate) }, Barriers{}, 2},
+		{"GETATTR before the truncate", func(b *UpperBound) { b.RecordReply(beforeTruncate) }, Barriers{}, 2},
 		{"rename", func(*UpperBound) {}, Barriers{OperationTime: now.Add(-time.Millisecond)}, 2},
 		{"rename and temporary link", func(*UpperBound) {}, Barriers{OperationTime: now.Add(-time.Millisecond), MayHaveTemporaryLink: true}, 3},
 	} {
