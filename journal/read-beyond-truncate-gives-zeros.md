@@ -45,7 +45,18 @@ On mirrorfs that version completed only 0 and 4 reads, because each recovery met
 
 | Question | Choice | Alternative |
 |---|---|---|
-| A direct host with write opens has been sent the size | Its read waits until the reply is 2 s old, the margin that the [size refresh](linux-size-refresh.md) assumes too. | A recovery needs no margin, but marks each `O_RDWR` file for 80 s. With `actimeo=1`, nearly every shortened file would cause that. |
+| A direct host with write opens has been sent the size | A recovery all the same. It marks each `O_RDWR` file for 80 s, and guards the others. | A wait until the reply is 2 s old, [at first](#a-margin-of-2-s-was-a-guess). |
 | What a restart keeps | One flag in the inode | A reopen of every file that is read would put a recovery for each after every restart. |
 
 These recoveries now take turns with those of locks, since a restart during a recovery of several files loses their locks.
+
+## A margin of 2 s was a guess
+
+It spared such a host the recovery, and was listed as needing a stalled thread. A delayed reply suffices: with one write open and a GETATTR reply held for 4 s,
+`linux/unapplied-size-gives-reader-zeros` read 1,191 zeros. No request shows that the host has applied a size:
+
+- `__nfs_revalidate_inode` frees the session slot before `nfs_refresh_inode`, so the next use of that slot proves nothing.
+- A buffered READ and its LAYOUTGET cover whole pages, and `nfs3_read_done` discards a data server's attributes.
+
+So the margin is gone, and with it the second one in `UpperBound`: any earlier reply with a larger size now costs a second reopen, however old it is.
+A lock's refresh includes that reopen. The first read under the lock would otherwise cause a recovery with marks, as for a database after `VACUUM`.
