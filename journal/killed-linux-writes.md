@@ -31,4 +31,25 @@ The guard stores the changed ranges with their commits. Meanwhile Linux hosts wr
 **A wrong guess.** The first version covered only later opens and locks, as if nothing else could be ordered after the kill. A scheduler can, so the guard now covers open descriptors too.
 Two hosts with recurring refreshes would then block each other forever, so a wait ends after 2 minutes, and the refusal takes over.
 
-The guard also covers stores to a mapping outside a file's locks. Delaying its locks instead would stop each database that a host has open, for as long as it refreshes another file.
+The guard at first also covered stores to a mapping outside a file's locks, which it could only refuse. They now [delay opens and locks](linux-size-refresh.md#a-store-after-an-unlock).
+
+## Why the wait stays
+
+A write-only file was expected to have no dirty page between two calls. In the source of 6.12:
+
+1. `nfs_file_write` copies the data before it flushes. A kill in one of the waits of `pnfs_update_layout` makes `nfs_page_async_flush` mark the page dirty again, before any request.
+2. The exit's flush fails in `nfs_wait_bit_killable`. The page references the open context, so `__put_nfs_open_context` sends no CLOSE. Until the write-back, that host sends what an idle one sends.
+3. No callback and no recovery flushes a page. The flushes in `fs/nfs` are those of a system call, of memory reclaim and of the flusher thread.
+4. Only `nfs4_callback_getattr` reports `nfs_have_writebacks`, and only under a write delegation. Its recall runs the state manager, and so is itself such a wait.
+5. A later `write` of that host proves nothing, because `nfs_file_fsync` flushes only its range.
+6. The write-back has the stateid and the credential of a live write, and is stable too if a `stat` causes it.
+
+So when another host overwrites the file, the MDS cannot know whether the page exists, nor recognize it later. It has three answers:
+
+| Answer | With a killed writer | With an idle one |
+|---|---|---|
+| Accept the overwrite, and each later write | A saved write is undone. | Right |
+| Accept it, and refuse overlapping writes for 80 s | Right | `EIO` after a mere MDS restart, as for a job whose log is truncated by its rotation |
+| **Delay it until the write-back is due** | Right | Right, after 80 s |
+
+Only a descriptor that never enters `pnfs_update_layout` avoids step 1, and that is a relayed one. A finite `mdsthreshold` does not help, because the killed write itself can cross it.

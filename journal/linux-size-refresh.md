@@ -49,8 +49,28 @@ That wait is not durable; a reclaim delays other hosts' changes instead.
 
 **A wrong guess.** The first version took a LOCKU for such an exit only if it arrived before the refreshed lock was granted. The script then failed 1 of 10 runs, probably because the
 repeated LOCK overtook it. A queued request has its session slot before that LOCK is sent, so the first request on each slot up to the LOCK's `sa_highest_slotid` now counts too.
-With that fix, 19 of 20 later runs (10 on each kernel) passed, and none read old bytes. The other hung before its check, at a load of 300 to 500 on 32 cores.
-A forced write-back before the exits gives a hang at the same step: the clean job's CLOSE waits for the reply that the script holds. The script now disables the periodic write-back.
+With that fix, 19 of 20 later runs (10 on each kernel) passed, and none read old bytes. The other hung before its check.
+
+**The hang was the script's.** After a write-back, a job's exit sends a LAYOUTCOMMIT, which waits for the reply that the script holds. The first repair set
+`dirty_writeback_centisecs` to 0, and made that worse: 3 of 3 traced runs hung. That value is also the delay from the first dirty page to the flusher's start,
+and the flusher wrote the pages within milliseconds, evidently as background work, for which a new mount has a threshold of 0. With an interval of an hour, 35 of 35 runs passed.
+
+## A store after an unlock
+
+A file whose locks the host had released got only a [guard](killed-linux-writes.md), on the guess that its users store only under a lock. A fourth job in that script stores after
+its unlock: another host read the old bytes, after an open and after a lock. Such a host sends the same requests as one with an idle database connection.
+
+| Option | Result |
+|---|---|
+| Keep the guard | Two hosts, each with connections to the same two SQLite databases, made 91 and 88 transactions in 100 s, of at most 2 s. It loses the store. |
+| **Delay opens and locks, as for any other `O_RDWR` file** | Chosen, because a delay is better than a loss. The same load made 9 and 8 transactions, and each host waited once for 90 s (one run each). |
+| Delay only opens | Not built. A descriptor that is already open would still read old bytes under a lock. |
+| Infer from the missing GETATTR after a grant that `do_setlk` has found no mapping | Not built. A later `mmap` sends at most the GETATTR of an `fstat`. |
+| An unlimited `mdsthreshold` for `O_RDWR` opens of a file that has ever been locked | Not built, and the best candidate for ending that wait. It needs a flag in the inode, and one in the record of an open, because a reclaim does not tell of a threshold. |
+
+The older descriptors of a host that has lost `linux-sync` had the same gap for plain writes, and no guard for shared files. They now get both protections,
+so the waits between locked logs that are described below are back until those files are opened again.
+An empty `O_RDWR` file had been exempt as a lock file. It now gets a guard, because its first `write` can be killed.
 
 ## Regressions that the independent test found
 

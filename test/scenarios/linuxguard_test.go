@@ -72,6 +72,22 @@ func TestKilledLinuxWriteUndoesNoChangeUnderALock(t *testing.T) {
 	require.NoError(t, writeUntilAnswered(t, log, 1, "ew"), "an append undoes nothing")
 }
 
+func TestKilledWriteOfWithdrawnHostUndoesNoAppend(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{})
+	host, other := c.NewScriptedLinuxClient("killed"), c.NewScriptedClient("other")
+	log, otherLog := host.OpenFile("log"), other.OpenFile("log")
+	log.DowngradeToWriteOnly()
+	require.NoError(t, writeUntilAnswered(t, otherLog, 0, "one"))
+	refreshed := host.OpenFile("refreshed")
+	require.NoError(t, writeUntilAnswered(t, other.OpenFile("refreshed"), 0, "longer"))
+	withdrawLinuxSync(t, c, log)
+	require.ErrorIs(t, refreshed.TryLock(), nfs4.ErrBadStateID)
+
+	require.NoError(t, writeUntilAnswered(t, otherLog, 3, "new"))
+	require.ErrorIs(t, writeUntilAnswered(t, log, 3, "two"), nfs4.ErrIO)
+}
+
 func writeUntilAnswered(t *testing.T, file *harness.ScriptedFile, offset uint64, text string) (err error) {
 	harness.WaitUntil(t, "the WRITE has a result", func() bool {
 		err = file.TryWriteThroughMDS(offset, []byte(text))

@@ -105,10 +105,19 @@ func (c *compound) skipsFlushInRecovery() bool {
 	return c.profile.Has(clientstate.UsesKernelLayoutDriver) && !c.isRelayed()
 }
 
+// getDelayScope selects the calls that wait for a flush that the compound's host skips during a size refresh.
+func (c *compound) getDelayScope() openstate.DelayScope {
+	if c.sessions.GetDataPath(c.client) == clientstate.PathDirect {
+		return openstate.DelayReaders
+	}
+	return openstate.DelayAll
+}
+
 // protectDirtyPages precedes the recovery for a LOCK.
 func (c *compound) protectDirtyPages() {
-	if c.sessions.GetDataPath(c.client) == clientstate.PathDirect {
-		c.opens.DelayAccessAfterRecovery(c.client, openstate.DelayReaders, time.Now().Add(flushbarrier.WriteBackTimeout))
+	scope := c.getDelayScope()
+	c.opens.DelayAccessAfterRecovery(c.client, scope, time.Now().Add(flushbarrier.WriteBackTimeout))
+	if scope != openstate.DelayAll {
 		return
 	}
 	// Without sync, the dirty pages can also extend a file, so its attributes must wait too.
@@ -135,11 +144,7 @@ func (s *Server) ProtectKilledWrite(client clientstate.Key, file object.FileID) 
 func (c *compound) examineUnlock(file object.FileID, stateID nfs4.StateID, byteRange rangelock.Range) {
 	isWholeFile := byteRange.First == 0 && byteRange.GetLength() == nfs4.LengthToEOF
 	if isWholeFile && c.mayFollowSkippedFlush {
-		scope := openstate.DelayReaders
-		if c.sessions.GetDataPath(c.client) != clientstate.PathDirect {
-			scope = openstate.DelayAll
-		}
-		if !c.opens.DelayAccessAfterUnlock(c.client, file, stateID, scope, time.Now().Add(flushbarrier.WriteBackTimeout)) {
+		if !c.opens.DelayAccessAfterUnlock(c.client, file, stateID, c.getDelayScope(), time.Now().Add(flushbarrier.WriteBackTimeout)) {
 			return
 		}
 		// The lock may have guarded other files, whose next writer has them open already.

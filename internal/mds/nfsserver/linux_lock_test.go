@@ -199,3 +199,29 @@ func TestSizeRefreshDelaysOnlyFilesThatAnExitCanLeaveDirty(t *testing.T) {
 		require.Equal(t, nfs4.OK, getOpenStatus(dirty))
 	}
 }
+
+func TestSizeRefreshDelaysFileThatWasUnlockedBeforeIt(t *testing.T) {
+	for _, test := range []struct {
+		name       string
+		isDeclared bool
+		access     nfs4.ShareAccess
+		expected   nfs4.Status
+	}{
+		{"mapping", true, nfs4.ShareAccessBoth, nfs4.ErrDelay},
+		{"write with sync", true, nfs4.ShareAccessWrite, nfs4.OK},
+		{"write of a withdrawn host", false, nfs4.ShareAccessWrite, nfs4.ErrDelay},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			log := openSharedLog(t)
+			unlocked := log.openOtherFile("unlocked", test.access)
+			unlocked.countReopens()
+			log.server.access.DeclaresLinuxSync = test.isDeclared
+			log.linux.dial()
+			log.writer.setSize(log.written, 20)
+			require.Equal(t, 1, log.linux.countReopens())
+			require.Equal(t, test.expected, log.writer.getOpenStatus(unlocked.file, nfs4.ClaimFH, nfs4.ShareAccessRead, 0))
+			unlocked.countReopens()
+			require.Equal(t, nfs4.OK, log.writer.getOpenStatus(unlocked.file, nfs4.ClaimFH, nfs4.ShareAccessRead, 0), "a lock flushes the file")
+		})
+	}
+}

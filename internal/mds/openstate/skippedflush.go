@@ -21,7 +21,7 @@ import (
 type DelayScope int
 
 const (
-	// delayOverwrites leaves even a file that may be mapped to a guard.
+	// delayOverwrites leaves an empty file to a guard, because no mapping of it can have a page.
 	delayOverwrites DelayScope = iota + 1
 	// DelayNewWriters delays an open for writing and a truncate by name.
 	DelayNewWriters
@@ -55,16 +55,13 @@ func (t *Table) ListFilesWithoutLocks(client clientstate.Key) []object.FileID {
 }
 
 // DelayAccessAfterRecovery delays other clients until deadline on each file that client has open for writing.
-// A file that client may have mapped gets mappedScope, and any other DelayNewWriters.
+// A file that client may have mapped gets mappedScope, whether or not it uses locks. Any other gets DelayNewWriters, unless mappedScope is DelayAll.
 func (t *Table) DelayAccessAfterRecovery(client clientstate.Key, mappedScope DelayScope, deadline time.Time) {
 	for _, id := range t.ListWriteOpens(client) {
 		t.visitHolder(client, id, func(f *file, h *holder) {
 			switch {
-			case !h.isMappable():
+			case !h.isMappable() && mappedScope != DelayAll:
 				t.guardOtherWriters(f, h, skippedFlush{DelayNewWriters, deadline})
-			case mappedScope >= DelayReaders && h.usesLocks && !slices.ContainsFunc(h.lockOwners, (*lockOwner).hasExclusiveLock):
-				// A store outside the file's locks is unsaved, and a wait would stop every database that the host has open.
-				t.guardOtherWriters(f, h, skippedFlush{delayOverwrites, deadline})
 			case mappedScope >= DelayReaders:
 				t.guardOtherWriters(f, h, skippedFlush{mappedScope, deadline})
 			case !h.usesLocks && !f.hasOtherWriter(h): // The caller delays the changes of every such file.
@@ -100,8 +97,8 @@ func (t *Table) delayAccess(f *file, client clientstate.Key, flush skippedFlush)
 	if f.holderByClient[client].countLayoutUsers() == 0 {
 		return
 	}
-	if (flush.scope == DelayAll || f.holderByClient[client].isMappable()) && t.isEmpty(f) {
-		return // Nobody writes the file, which serves only as a lock.
+	if flush.scope != DelayAll && f.holderByClient[client].isMappable() && t.isEmpty(f) {
+		flush.scope = delayOverwrites
 	}
 	if f.skippedFlushes == nil {
 		f.skippedFlushes = map[clientstate.Key]skippedFlushes{}

@@ -34,8 +34,8 @@ func TestOpenWaitsOnlyForEarlierRecoveriesIfItsOwnerIsUnique(t *testing.T) {
 	})
 }
 
-func TestRecoveryDelaysUseOfMappableFileOnlyIfItsHostHoldsALock(t *testing.T) {
-	for isHeld, expected := range map[bool]error{false: nil, true: nfs4.ErrDelay} {
+func TestRecoveryDelaysLockOfMappableFileEvenAfterItsHostsUnlock(t *testing.T) {
+	for _, isHeld := range []bool{false, true} {
 		table := loadTable(t, metastoretest.NewLeader(t), fakeEnvironment{})
 		stateID, err := lockBytes(table, holderKey, 0, 9, false)
 		require.NoError(t, err)
@@ -45,6 +45,6 @@ func TestRecoveryDelaysUseOfMappableFileOnlyIfItsHostHoldsALock(t *testing.T) {
 		}
 		table.DelayAccessAfterRecovery(holderKey, DelayReaders, time.Now().Add(time.Hour))
 		_, err = lockBytes(table, contenderKey, 20, 29, false)
-		require.Equal(t, expected, err)
+		require.ErrorIs(t, err, nfs4.ErrDelay)
 	}
 }
