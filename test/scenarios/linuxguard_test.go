@@ -82,6 +82,7 @@ func TestKilledWriteOfWithdrawnHostUndoesNoAppend(t *testing.T) {
 	refreshed := host.OpenFile("refreshed")
 	require.NoError(t, writeUntilAnswered(t, other.OpenFile("refreshed"), 0, "longer"))
 	withdrawLinuxSync(t, c, log)
+	otherLog.Reconnect()
 	require.ErrorIs(t, refreshed.TryLock(), nfs4.ErrBadStateID)
 
 	require.NoError(t, writeUntilAnswered(t, otherLog, 3, "new"))
