@@ -83,6 +83,6 @@ An empty `O_RDWR` file had been exempt as a lock file. It now gets a guard, beca
   A refresh cannot reach a file that is not locked, so the refusal is back for that case (`linux/lock-file-lets-append-overwrite`).
   That passed 9 of 9 runs. Such an append stays unsafe, as one without a lock is: with `CALL=setxattr`, 1 to 9 records were lost in 7 runs, and 2 to 4 in 3 runs of ca1c134a.
   Those losses had [another cause](lock-file-appends.md).
-- **Hosts that have lost `linux-sync`.** Each refresh marked all their other files, so two hosts with several locked logs blocked each other for over 200 s. Files with locks now get no mark.
+- **Hosts that have lost `linux-sync`.** Each refresh marked all their other files, so two hosts with several locked logs blocked each other for over 200 s. Files with locks then got no mark, which [left a gap](#a-store-after-an-unlock).
 - **A killed `write` under a separate lock file** overwrote 5 of 120 saved appends. Such a LOCKU now also delays the changes of the host's shared files without locks.
 - **The LOCKU of a live process** equals that of an exit. Beside a busy log, the next writer waited after 22 of 40 unlocks. A [guard](killed-linux-writes.md) has replaced that wait for `O_WRONLY`.
