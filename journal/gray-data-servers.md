@@ -25,6 +25,8 @@ The first version counted traffic only from its first check of a run, and so mis
 The MDS cannot measure the clients' path, so it counts their existing `NFS4ERR_NXIO` reports by host. A host that was itself cut off
 reports several failure domains, and is ignored. Nothing but a new attempt shows a recovery, so the period doubles instead.
 
+Reports from an outage do not count. The first version polled for outages twice a second, and so named a server that had restarted in 300 ms.
+
 ## What it misses
 
 - A slow link that the control port does not use, or that is slow only from the server or only for some clients.

@@ -38,7 +38,7 @@ var samplePayload [1023 << 10]byte
 type monitoredLink struct {
 	linkState
 	server *server
-	// view is that of the latest check, and outageTime the latest check at which the server was down.
+	// view is that of the latest check, and outageTime the latest check at or before which the server was down.
 	view       *View
 	outageTime time.Time
 	// The rates are in bytes per second, between the two latest probe replies that checks have seen.
@@ -73,7 +73,8 @@ func (l *monitoredLink) observeServer() {
 	previous := l.view.Health
 	l.view = l.server.view.Load()
 	current := l.view.Health
-	if l.view.State == recovery.ServerDown || l.view.State == recovery.ServerDead {
+	// A restart can begin and end between two checks.
+	if l.view.State == recovery.ServerDown || l.view.State == recovery.ServerDead || l.view.failureTime.After(l.outageTime) {
 		l.linkState, l.outageTime = linkState{}, time.Now()
 	}
 	if sample := l.server.clockSample.Load(); sample != nil {

@@ -1,6 +1,8 @@
 package serverregistry
 
 import (
+	"io"
+	"log/slog"
 	"net/netip"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -69,4 +72,20 @@ func TestReportsOfACutOffHostDoNotCount(t *testing.T) {
 	require.Equal(t, map[object.StoreID][]time.Time{10: {now}, 11: {now}}, reports.collectReports(now.Add(minLinkReportAge), sharesDomain))
 	require.Empty(t, reports.collectReports(now.Add(2*maxLinkReportAge), sharesDomain))
 	require.Empty(t, reports.timesByHost)
+}
+
+func TestReportsOfAnOutageBetweenTwoChecksDoNotCount(t *testing.T) {
+	const store = object.StoreID(1)
+	registry := &Registry{config: Config{Leader: metastoretest.NewLeader(t), Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context()}
+	registry.changed.Store(new(make(chan struct{})))
+	restarted := newServer(registry, serverRecord{Store: store})
+	link := &monitoredLink{server: restarted, view: &View{}}
+	restarted.update(func() { restarted.recordOutage(io.EOF) })
+	restarted.update(func() { restarted.downTime = time.Time{} })
+	for _, host := range []string{"192.0.2.1", "192.0.2.2"} {
+		registry.linkReports.addReport(time.Now().Add(-minLinkReportAge), netip.MustParseAddr(host), store)
+	}
+	link.observeServer()
+	registry.applyLinkReports([]*monitoredLink{link})
+	require.Empty(t, link.getFault(time.Now()))
 }

@@ -13,6 +13,7 @@ const offlineRecordInterval = time.Second
 // failovers do not postpone Config.DeadTimeout. It needs s.mutex.
 func (s *server) recordOutage(cause error) {
 	record := &s.record
+	s.failureTime = time.Now()
 	if s.downTime.IsZero() {
 		s.downTime = time.Now().Add(-record.OfflineDuration)
 		record.OutageEpoch = s.registry.AllocateEpoch()

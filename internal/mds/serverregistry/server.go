@@ -145,6 +145,7 @@ type View struct {
 	HasSlowDisk bool
 	LinkFault   admin.LinkFault
 
+	failureTime                     time.Time
 	isDedicatedWitness, mustConfirm bool
 	confirmedRuns                   []object.BootID
 	// areAllRunsConfirmed includes those that are too old for confirmedRuns.
@@ -195,6 +196,8 @@ type server struct {
 	receiptSequence *metastore.Counter
 	// downTime is when the server became unreachable; zero while it is up or not yet tried.
 	downTime time.Time
+	// failureTime is that of the latest failed contact in this term, or zero.
+	failureTime time.Time
 }
 
 func newServer(registry *Registry, record serverRecord) *server {
@@ -251,7 +254,7 @@ func (s *server) publish() {
 		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk, mustConfirm: record.mustConfirm(),
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
-	view.DownTime = s.downTime
+	view.DownTime, view.failureTime = s.downTime, s.failureTime
 	view.HasSlowDisk, view.LinkFault = s.isSlow, s.linkFault
 	view.confirmedRuns = record.listConfirmedRuns()
 	view.areAllRunsConfirmed = record.UnconfirmedBoot == 0
