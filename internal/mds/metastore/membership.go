@@ -183,7 +183,9 @@ func (n *node) adoptCommittedMembership(applied *database) {
 // adoptMembership ignores next unless it is later than the adopted one.
 func (n *node) adoptMembership(next Membership) {
 	isOtherLineage := next.LineageID != n.state.LineageID && n.lastID.Index > 0
-	if next.Version <= n.membership.getValue().Version || isOtherLineage || n.supervisor.ctx.Err() != nil {
+	// Only a single member becomes the sole voter. Otherwise it has lost its disk, and would lead with an empty log.
+	hasLostSoleLog := next.SoleVoterID == n.config.MemberID && !n.config.isSoleVoter()
+	if next.Version <= n.membership.getValue().Version || isOtherLineage || hasLostSoleLog || n.supervisor.ctx.Err() != nil {
 		return
 	}
 	if err := (directory{n.config.FileSystem, n.config.Directory}).saveMembership(next); err != nil {

@@ -89,6 +89,27 @@ func TestNewMembersElectNobodyWithoutTheSoleVoter(t *testing.T) {
 	c.requireNoNewLeader()
 }
 
+func TestEmptiedMemberDoesNotBecomeTheSoleVoter(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.singleMemberID = 1
+	c.startMembers(1)
+	_, leader := c.awaitNewLeader()
+	setWitnesses(t, leader, 1, 2, 3)
+	c.setMembers(1, leader, 0)
+	c.crashMembers(1)
+	c.startMembers(1)
+	_, leader = c.awaitNewLeader()
+	c.startMembers(2)
+	c.waitUntilCaughtUp(leader, 2)
+	c.crashMembers(1)
+	c.singleMemberID, c.members[1].disk = 0, vfs.NewCrashableMem()
+	c.startMembers(1)
+	c.requireNoNewLeader()
+	require.NoError(t, c.members[1].store.Err())
+	membership, _ := c.members[1].store.WatchMembership()
+	require.Zero(t, membership.SoleVoterID)
+}
+
 func TestRemovedMemberFormsNoQuorum(t *testing.T) {
 	c := newTestCluster(t, 1)
 	id, leader := c.startWithWitnesses()
