@@ -25,8 +25,18 @@ data server, and the others start from their settings. A removal waits until eac
 One manual run on tmpfs grew a cluster, moved its first member and killed the leader, while a FUSE mount that knew only the first address synced 760 records under a lock.
 None failed, and the slowest took 156 ms. It showed that `member remove` failed after removing the only member in its own settings, which is fixed.
 
+## An empty first member
+
+An independent test emptied the first member of a cluster that had grown.
+
+| Its settings | Result | Fix |
+|---|---|---|
+| Still those of a single member | It served a new, empty cluster beside the real leader. Only a data server's announcement stops empty metadata, and a probed server sends none. | The leader sends one to each member without a Raft link. A Raft port for single members would also reveal it, but each local cluster would need one. |
+| Those of three, beside a peer with a disk from before the votes | It adopted that peer's members, led as the sole voter with an empty log, and the cluster counted as diverged although the third member was current. | Only a single member becomes the sole voter. |
+
 ## What is missing
 
+- An empty first member with its former settings that reaches neither the leader nor a data server cannot be told from a new cluster.
 - Three members cannot become one, except by a backup and restore.
 - Between a removal and the catch-up of the new member, both others are needed.
 - A removed member that was down is not told. If it starts again, it waits, and no member uses its messages.

@@ -158,6 +158,9 @@ func (s *service) run() {
 	})
 	if len(s.config.Members) > 1 {
 		tasks.Go(func() { s.registry.RunHandoverOffers(s.store.OfferLeadership) })
+		for _, member := range s.config.Members {
+			tasks.Go(func() { s.announceToUnreachableMember(member.ID) })
+		}
 	}
 	if s.awaitFiles() != nil {
 		return

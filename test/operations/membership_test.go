@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,6 +115,34 @@ func TestClusterGrowsToThreeMembersAndLeavesItsFirstHostUnderLoad(t *testing.T) 
 	killSecond()
 	stopDirect()
 	stopForwarded()
+}
+
+func TestEmptiedFirstMemberWithItsFormerSettingsServesNoEmptyStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 3})
+	c.writeFile("/file", 0, []byte("saved"))
+	members := c.addTwoMembers()
+	c.startMember(members, 1)
+	c.startMember(members, 2)
+	c.waitForAllMembers()
+	c.destroyNode("mds0")
+	operator := admin.NewClient(admin.ClientConfig{Addresses: []string{members[1].AdminAddress}, TLS: c.Key().ClientTLSConfig(), RetryTimeout: harness.Timeout})
+	defer operator.Close()
+	// A data server does not announce itself while a leader probes it.
+	_, err := operator.WaitForStatus(harness.NewContext(t), func(status admin.Status) error {
+		if slices.ContainsFunc(status.DataServers, func(server admin.DataServer) bool { return !server.IsOnline }) {
+			return fmt.Errorf("health is %s", status.Health)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+
+	first := members[0]
+	process := exec.CommandContext(harness.NewContext(t), clustertest.GetExecutable(t), "mds", "--directory", first.Directory,
+		"--key-file", c.KeyPath(), "--nfs-listen", first.NFSAddress, "--admin-listen", first.AdminAddress)
+	output, err := process.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "belongs to cluster")
 }
 
 func TestSingleMemberServesAndRestartsWhileOthersHaveNotCaughtUp(t *testing.T) {

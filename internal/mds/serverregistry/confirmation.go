@@ -219,6 +219,18 @@ func (r *Registry) checkCluster(identity control.Identity) error {
 	return err
 }
 
+// FindOnlineIdentity returns the fields that Announce needs, for any online data server.
+func (r *Registry) FindOnlineIdentity() (identity control.Identity, found bool) {
+	for _, view := range r.ListViews() {
+		if view.State == recovery.ServerUp {
+			return control.Identity{
+				Name: view.Name, NFSAddress: view.NFSAddress, ControlAddress: view.ControlAddress, Store: view.Store, ClusterID: r.history.clusterID,
+			}, true
+		}
+	}
+	return identity, false
+}
+
 // AwaitFirstContact returns once every known server has been admitted, has failed or waits for the
 // confirmation, or shortly after the first admission.
 func (r *Registry) AwaitFirstContact(ctx context.Context) {
