@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
 func (c *testCluster) waitForMembers(expectedStates ...admin.MemberState) admin.Status {
@@ -44,7 +46,9 @@ func TestEveryMemberCanBeReplacedInTurn(t *testing.T) {
 		require.NoError(t, c.StartNode(member.Name))
 	}
 	c.waitForAllMembers()
-	require.Regexp(t, `Member 3: +\S+, (follower|leader)`, c.runCommand("status"))
+	// A follower is catching up whenever the other one has acknowledged a commit first.
+	inSync := regexp.MustCompile(`Member 3: +\S+, (follower|leader)`)
+	harness.WaitUntil(t, "status prints member 3 as a follower or the leader", func() bool { return inSync.MatchString(c.runCommand("status")) })
 	for _, member := range members {
 		c.requireContent("/"+member.Name, []byte(member.Name))
 	}
