@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
@@ -207,8 +208,8 @@ type faultyConnection struct {
 	requestCount int
 	trigger      []byte
 	onLostReply  func()
-	// lostReplyHeader is set by the request that contains trigger.
-	lostReplyHeader []byte
+	// lostReplyHeader is set by the request that contains trigger, which then becomes matchedTrigger.
+	lostReplyHeader, matchedTrigger []byte
 }
 
 // loseReplyTo ends the connection at the reply to the next request
@@ -230,7 +231,7 @@ func (c *faultyConnection) Write(data []byte) (int, error) {
 		record := rest[:min(len(rest), 4+int(binary.BigEndian.Uint32(rest)&math.MaxInt32))]
 		rest = rest[len(record):]
 		if len(record) >= minRequestSize && bytes.Contains(record, c.trigger) {
-			c.trigger = nil
+			c.matchedTrigger, c.trigger = c.trigger, nil
 			// The XID, the type REPLY, and the four zero words of a success.
 			c.lostReplyHeader = slices.Concat(record[4:8], []byte{0, 0, 0, 1}, make([]byte, 16))
 		}
@@ -243,7 +244,12 @@ func (c *faultyConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.mutex.Lock()
 	onLostReply := c.onLostReply
-	isTriggered := c.lostReplyHeader != nil && bytes.Contains(buffer[:count], c.lostReplyHeader)
+	_, results, isTriggered := bytes.Cut(buffer[:count], c.lostReplyHeader)
+	isTriggered = isTriggered && c.lostReplyHeader != nil
+	if isTriggered && len(c.matchedTrigger) > 0 && bytes.HasPrefix(results, binary.BigEndian.AppendUint32(nil, uint32(nfs4.ErrDelay))) {
+		// The server does not execute a change of a name that has arrived late, so the trigger applies to its repetition.
+		c.trigger, c.lostReplyHeader, isTriggered = c.matchedTrigger, nil, false
+	}
 	c.mutex.Unlock()
 	if isTriggered {
 		onLostReply()

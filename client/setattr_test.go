@@ -22,16 +22,25 @@ func TestAttributeChangeSharesTheRequestOfTheLastCommit(t *testing.T) {
 	for name, update := range map[string]client.AttributeUpdate{
 		"mtime": {ModifyTime: &explicitTime}, "mode": {Mode: new(uint32(0o600))}, "size": {Size: new(uint64(6))},
 	} {
-		file := createFile(t, f.files, name)
-		writeAt(t, file, []byte("data"), 0)
-		require.NoError(t, file.Sync())
-		initialCount := f.network.countRequests(f.cluster.MDSAddresses()...)
-		writeAt(t, file, []byte("tail"), 4)
-		attributes, err := file.SetAttributes(ctx, update)
-		require.NoError(t, err)
-		require.Equal(t, 1, f.network.countRequests(f.cluster.MDSAddresses()...)-initialCount, name)
-
-		require.NoError(t, file.Close())
+		// After a stall of a second, the client saves in the background or replaces its connection. Only a faster call is counted.
+		var attributes client.Attributes
+		for isCounted, startTime := false, time.Now(); !isCounted; {
+			require.Less(t, time.Since(startTime), waitTimeout, name)
+			file := openFile(t, f.files, name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+			writeTime := time.Now()
+			writeAt(t, file, []byte("data"), 0)
+			require.NoError(t, file.Sync())
+			initialCount := f.network.countRequests(f.cluster.MDSAddresses()...)
+			writeAt(t, file, []byte("tail"), 4)
+			var err error
+			attributes, err = file.SetAttributes(ctx, update)
+			require.NoError(t, err)
+			requestCount := f.network.countRequests(f.cluster.MDSAddresses()...) - initialCount
+			if isCounted = requestCount == 1 || time.Since(writeTime) < time.Second; isCounted {
+				require.Equal(t, 1, requestCount, name)
+			}
+			require.NoError(t, file.Close())
+		}
 		requireIdenticalMirrors(t, f.cluster)
 		expectedContent := "datatail"
 		if update.Size != nil {

@@ -15,6 +15,7 @@ their own pages of eight files, and another process on each mount compares its m
 | A reclaim's push could follow that of a later change, and then counted as that later one. | Reading | A late push is pending for every confirmation. |
 
 **A wrong guess.** The first cause looked sufficient. With it and the fourth fixed, 9 of 12 restarts still gave old data. With all six fixed, none of 27 did, at outages of 0.2 to 5.9 s.
+`TestSyncFollowsItsPushThroughRestarts` failed in 3 of 3 runs without the second fix, 1 of 3 without the third, and 0 of 4 without the first, which thus rests on reading alone.
 
 | Option not built | Reason |
 |---|---|

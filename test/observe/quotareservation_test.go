@@ -62,13 +62,14 @@ func TestConcurrentWritersFillQuotaExactly(t *testing.T) {
 			for index := range writerCount {
 				files = append(files, openWithNewClient(t, cluster, client.Options{}, fmt.Sprint(index%test.fileCount), test.flag))
 			}
-			ctx := harness.NewContext(t)
 			chunk := harness.GenerateData(1, chunkLength)
 			var writtenBytes atomic.Int64
 			var writers errgroup.Group
 			for _, file := range files {
 				writers.Go(func() error {
 					for {
+						// Each write has its own timeout, because the total time is that of a thousand handovers with their syncs.
+						ctx := harness.NewContext(t)
 						count, err := file.WriteContext(ctx, chunk)
 						writtenBytes.Add(int64(count))
 						if errors.Is(err, syscall.EDQUOT) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,6 +47,17 @@ func (c *testCluster) requireFailure(expectedMessage string, arguments ...string
 	c.t.Helper()
 	_, err := c.RunCommand(arguments...)
 	require.ErrorContains(c.t, err, expectedMessage)
+}
+
+// waitForFailure is requireFailure for a command whose own timeout can end before it has learned the cause.
+func (c *testCluster) waitForFailure(expectedMessage string, arguments ...string) {
+	c.t.Helper()
+	harness.WaitUntil(c.t, "the command fails with: "+expectedMessage, func() bool {
+		_, err := c.RunCommand(arguments...)
+		require.Error(c.t, err)
+		c.t.Log(err)
+		return strings.Contains(err.Error(), expectedMessage)
+	})
 }
 
 func runJSONCommand[Result any](c *testCluster, arguments ...string) (result Result) {

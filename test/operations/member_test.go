@@ -83,7 +83,7 @@ func TestStatusNamesMemberThatOthersWaitFor(t *testing.T) {
 		c.runCommand("node", "kill", name)
 	}
 	require.NoError(t, c.StartNode("mds0"))
-	c.requireFailure("members [2 3] must be reachable", "status", "--connect-timeout", "100ms")
+	c.waitForFailure("members [2 3] must be reachable", "status", "--connect-timeout", "100ms")
 	require.NoError(t, c.StartNode("mds1"))
 	require.Regexp(t, `(?s)\[ds0, ds1\] do not answer; start them, or the third member.*unreachable, name mds2`, c.runCommand("status", "--connect-timeout", "1m"))
 }

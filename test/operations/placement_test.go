@@ -22,7 +22,7 @@ func TestDrainSurvivesRestartAndEndsWithRemovableServer(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	c.writeFiles("/data", 1500, 1000)
-	c.requireFailure("no data server can take another mirror", "drain", "ds0", "--timeout", "2s")
+	c.waitForFailure("no data server can take another mirror", "drain", "ds0", "--timeout", "2s")
 	c.requireFailure("drain it first", "remove-server", "ds0")
 	c.requireFailure("unknown data server", "drain", "ds9")
 

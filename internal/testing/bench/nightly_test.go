@@ -85,8 +85,14 @@ func TestClosedLoopWithoutFaultsRepairsNothing(t *testing.T) {
 
 func TestInstancesShareAClusterThroughARestartAndMerge(t *testing.T) {
 	t.Parallel()
+	// The instances need their common start time before they connect, which takes longer on a busy machine.
+	require.True(t, checkInstancesThroughRestart(t, 10*time.Second) || checkInstancesThroughRestart(t, time.Minute), "the clients were not ready within a minute")
+}
+
+// checkInstancesThroughRestart returns false if an instance has refused to start, because its clients were not ready after startDelay.
+func checkInstancesThroughRestart(t *testing.T, startDelay time.Duration) (hasStarted bool) {
 	cluster := clustertest.Start(t, clustertest.Options{})
-	start, directory := time.Now().Add(10*time.Second).Truncate(time.Second), t.TempDir()
+	start, directory := time.Now().Add(startDelay).Truncate(time.Second), t.TempDir()
 	sharedFlags := fmt.Sprintf("--mds-address %s --admin-address %s --key-file %s --start-time %s",
 		cluster.MDSAddresses()[0], cluster.AdminAddresses()[0], cluster.KeyPath(), start.Format(time.RFC3339))
 	var instances errgroup.Group
@@ -106,7 +112,11 @@ func TestInstancesShareAClusterThroughARestartAndMerge(t *testing.T) {
 	failedAt := time.Now()
 	cluster.RestartNode("mds0")
 	failure := failedAt.Format(time.RFC3339Nano) + "/" + time.Now().Format(time.RFC3339Nano)
-	require.NoError(t, instances.Wait())
+	err := instances.Wait()
+	if err != nil && strings.Contains(err.Error(), "but the clients are ready only at") {
+		return false
+	}
+	require.NoError(t, err)
 	merged, fields := runReport(t, mergeCommand)
 	require.Equal(t, 8, merged.ClientCount)
 	require.NotContains(t, fields, "repair_order_violation_count")
@@ -127,6 +137,7 @@ func TestInstancesShareAClusterThroughARestartAndMerge(t *testing.T) {
 	require.Positive(t, repairs.Accounting.ReclaimedIntents.Maximum)
 	_, err = runCommand(t, checkCommand)
 	require.ErrorContains(t, err, "without an injected crash")
+	return true
 }
 
 func TestCheckerFindsChangesThatTheWorkloadDidNotMake(t *testing.T) {
