@@ -22,8 +22,10 @@ type findConditions struct {
 	namePattern, typeLetter, owner string
 	largerThan                     byteSize
 	unmodifiedFor, unaccessedFor   time.Duration
+	repeatedFlagName               string
 }
 
+// registerFlags must precede the definition of any other flag in flags.
 func (c *findConditions) registerFlags(flags *pflag.FlagSet) {
 	c.flags = flags
 	flags.StringVar(&c.namePattern, "name", "", "match the last component of a path with the shell `PATTERN`")
@@ -32,9 +34,27 @@ func (c *findConditions) registerFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.largerThan, "larger-than", "match the regular files above this size")
 	flags.DurationVar(&c.unmodifiedFor, "unmodified-for", 0, "match if the mtime is older than this")
 	flags.DurationVar(&c.unaccessedFor, "unaccessed-for", 0, "match if the atime is older than this plus one day, which is its resolution")
+	flags.VisitAll(func(flag *pflag.Flag) { flag.Value = conditionValue{flag.Value, flag, c} })
+}
+
+// conditionValue detects a second value of flag, which would replace the first and so widen a deletion.
+type conditionValue struct {
+	pflag.Value
+	flag       *pflag.Flag
+	conditions *findConditions
+}
+
+func (v conditionValue) Set(text string) error {
+	if v.flag.Changed {
+		v.conditions.repeatedFlagName = v.flag.Name
+	}
+	return v.Value.Set(text)
 }
 
 func (c *findConditions) buildFilter() (filter admin.FileFilter, err error) {
+	if c.repeatedFlagName != "" {
+		return filter, fmt.Errorf("the condition is repeated, expected --%s at most once", c.repeatedFlagName)
+	}
 	if c.unmodifiedFor < 0 || c.unaccessedFor < 0 {
 		return filter, fmt.Errorf("--unmodified-for %v and --unaccessed-for %v, expected no negative duration", c.unmodifiedFor, c.unaccessedFor)
 	}

@@ -120,6 +120,7 @@ func TestDiskUsageAndFindMatchGNUTools(t *testing.T) {
 	for expectedError, arguments := range map[string][]string{
 		"no such file":          {"du", "/absent"},
 		"--delete needs":        {"find", "/tree", "--delete"},
+		"condition is repeated": {"find", "/tree", "--delete", "--unmodified-for", "90d", "--unmodified-for", "1d"},
 		"is relative":           {"find", ".", "--delete", "--name", "*"},
 		"without a slash":       {"find", "/tree", "--delete", "--name", ""},
 		"syntax error":          {"find", "/tree", "--name", "*[a"},
@@ -206,6 +207,6 @@ func TestFindDeletesOnlyClosedAndUnchangedFiles(t *testing.T) {
 	require.Equal(t, map[string]string{"/scratch/reader": "open", "/scratch/writer": "open"}, c.deleteByFind("/scratch", "--name", "[rw]*er", "--unmodified-for", "60d"))
 	require.NoError(t, resumer.Wait())
 
-	c.requireCommand("trash", "restore", "--since", "1h", "/scratch")
+	c.requireCommand("trash", "restore", "--all", "--since", "1h", "/scratch")
 	require.Equal(t, strings.Repeat("data\n", 6), c.runScriptInMount(1, "cd scratch; cat old second link late kept/file new"))
 }
