@@ -12,12 +12,12 @@ import (
 func TestHolderLendsToRaisesOnlyUntilItsGateEnds(t *testing.T) {
 	fs := &fileSystem{connection: new(fusedevice.Connection)}
 	for name, test := range map[string]struct {
-		holder            lockHolder
-		isTruncate, lends bool
+		holder, duringGate lockHolder
+		lends              bool
 	}{
-		"child":    {childHolder, false, true},
-		"chmod":    {settingHolder, false, true},
-		"truncate": {settingHolder, true, false},
+		"child":    {childHolder, gatingHolder, true},
+		"chmod":    {settingHolder, gatingHolder, true},
+		"truncate": {settingHolder, settingHolder, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -30,7 +30,7 @@ func TestHolderLendsToRaisesOnlyUntilItsGateEnds(t *testing.T) {
 				go func() {
 					var err error
 					if n.beginHold(test.holder); test.holder == settingHolder {
-						err = n.awaitAnnouncedTruncates(t.Context(), test.isTruncate)
+						err = n.awaitAnnouncedTruncates(t.Context(), test.duringGate, resizingHolder)
 					}
 					fs.endHold(n)
 					ended <- err

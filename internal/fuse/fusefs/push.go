@@ -229,7 +229,7 @@ func (fs *fileSystem) publishTruncate(ctx context.Context, n *node) error {
 
 // mayOnlyBeMapped reports whether the file can have a writable mapping, and no open has called write.
 func (n *node) mayOnlyBeMapped() bool {
-	return n.mayHaveDirtyPages() && !slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.hasCalledWrite.Load() })
+	return n.mayHaveDirtyPages() && !n.isWriteExpected.Load() && !slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.hasCalledWrite.Load() })
 }
 
 // publishChange is revalidate, but beside a writable mapping it drops only the changed pages.

@@ -67,6 +67,10 @@ func (c systemCall) isOpen() bool {
 	return slices.Contains([]int{unix.SYS_OPENAT, unix.SYS_OPENAT2, legacyOpenNumber}, c.number)
 }
 
+func (c systemCall) isWrite() bool {
+	return slices.Contains([]int{unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, c.number)
+}
+
 // changesEntry reports whether the call adds, moves or removes an entry with this name, and has no path that leads through one.
 func (c systemCall) changesEntry(name string) (isChanged bool) {
 	pathIndexesByNumber := map[int][]int{
@@ -150,7 +154,7 @@ func (c systemCall) listTransfers() []transfer {
 	default:
 		return nil
 	}
-	requested.isWrite = slices.Contains([]int{unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, c.number)
+	requested.isWrite = c.isWrite()
 	requested.buffers = c.listBuffers(c.arguments[1], c.arguments[2], isVector)
 	return []transfer{requested}
 }

@@ -49,7 +49,7 @@ func (fs *fileSystem) updateGate(n *node, change func(*truncateGate)) (ready <-c
 	change(g)
 	switch hasTruncate := g.announcedID > g.endedID || g.localTruncateCount > 0; {
 	case hasTruncate && g.loan == nil && n.needsTruncateGate():
-		g.loan, g.ready = n.inodeLock.requestLoan(childHolder, settingHolder), make(chan struct{})
+		g.loan, g.ready = n.inodeLock.requestLoan(childHolder, settingHolder, preparingHolder), make(chan struct{})
 		go fs.obtainLoan(n, g.loan, g.ready)
 		go fs.watchSession(n, g.loan)
 	case !hasTruncate && g.loan != nil:
@@ -126,18 +126,15 @@ func (fs *fileSystem) beginLocalTruncate(ctx context.Context, n *node) (end func
 
 func (loan *lockLoan) isOfGate() bool { return slices.Contains(loan.lenders, settingHolder) }
 
-// awaitAnnouncedTruncates turns a settingHolder into a resizingHolder, once the truncates that have borrowed its lock have ended.
-func (n *node) awaitAnnouncedTruncates(ctx context.Context, isTruncate bool) error {
+// awaitAnnouncedTruncates makes the holder duringGate while a truncate has borrowed its lock, and then afterGate.
+func (n *node) awaitAnnouncedTruncates(ctx context.Context, duringGate, afterGate lockHolder) error {
 	l := &n.inodeLock
 	for {
 		l.mutex.Lock()
 		loans := l.grantedLoans
-		switch l.grantedLoans = nil; {
-		case !slices.ContainsFunc(loans, (*lockLoan).isOfGate):
+		if l.activity.holder, l.grantedLoans = duringGate, nil; !slices.ContainsFunc(loans, (*lockLoan).isOfGate) {
 			n.writeCount.Add(1)
-			l.activity.holder = resizingHolder
-		case !isTruncate:
-			l.activity.holder = gatingHolder
+			l.activity.holder = afterGate
 		}
 		l.announceChange()
 		l.mutex.Unlock()

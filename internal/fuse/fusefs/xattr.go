@@ -28,6 +28,9 @@ func (fs *fileSystem) GetXAttr(interrupted <-chan struct{}, header *fuse.InHeade
 	if header.NodeId >= fusedevice.FirstStaleNodeID {
 		return 0, fuse.Status(syscall.ESTALE)
 	}
+	if fullName == capabilityXattrName {
+		_ = fs.prepareFirstWrite(interrupted, header) // It fails only for a caller that is being killed.
+	}
 	name, isUser := strings.CutPrefix(fullName, userPrefix)
 	if !isUser {
 		return 0, fuse.ENOTSUP

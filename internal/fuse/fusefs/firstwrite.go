@@ -1,0 +1,42 @@
+package fusefs
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// A file that may only be mapped has no truncateGate, and keeps a size that is too large. Its first cached write could then hold the
+// inode's lock and wait for a short fill. But after any reply with attributes, a write first asks for the file's capabilities,
+// under that lock and before it takes a page. The mount catches up with the truncates during that GETXATTR.
+
+const capabilityXattrName = "security.capability"
+
+// prepareFirstWrite does nothing for an untraced caller, because getxattr(2) sends the same request without the lock.
+func (fs *fileSystem) prepareFirstWrite(interrupted <-chan struct{}, header *fuse.InHeader) error {
+	n := fs.nodes.get(header.NodeId)
+	if n == nil || !n.mayOnlyBeMapped() || fs.pathCalls.IsChild(header.Pid) || !readSystemCall(header.Pid).isWrite() {
+		return nil
+	}
+	ctx, end := fs.beginRequest(interrupted, header)
+	defer end()
+	n.beginHold(preparingHolder)
+	defer fs.endHold(n)
+	// The gate of a truncate that is already announced borrows the lock from this request.
+	fs.updateGate(n, func(*truncateGate) { n.isWriteExpected.Store(true) })
+	if err := n.awaitAnnouncedTruncates(ctx, preparingHolder, copyingHolder); err != nil {
+		return err
+	}
+	if err := fs.lowerSizeForDescriptor(withCallerKind(ctx, holdsInodeLock), n); err != nil {
+		return err
+	}
+	// The child that has lowered the size could still zero the kernel's copy of the write.
+	for len(n.pages.takeUnlockedReplies()) > 0 {
+		select {
+		case <-time.After(sizeReadBackInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
