@@ -17,6 +17,9 @@ The script did take 170 s instead of the previous release's 117 s. Each mount ma
 | No confirmation of the append offset for traced appenders | Not built. It would save a quarter of the calls, but misplace an untraced `RWF_NOAPPEND` through an inherited descriptor. |
 | No loan before a read beside another host's `O_RDWR` | Not built. A second drop would take a padded page away from the store that corrects it. |
 
+Concurrent runs then took 155 and 211 s on 6.12 and 6.1, against 131 and 162 s for the previous release, at a load average of about 200 and without a timed-out push.
+At 400, the guests took 378 and 418 s against 378 s on 6.1, and pushes did time out, because the start of a child took up to 18 s.
+
 ## Four real cycles
 
 That script changes each file under a lock. Without one, six processes on three mounts wrote, synced, truncated and allocated one file through `O_RDWR`.
@@ -37,3 +40,25 @@ With 15 kinds of calls, each process then made 590 to 715, and no push timed out
 A cached `RWF_APPEND` that another host has overtaken raises the kernel's size by its length only. The push of the other append counted that as its raise, and no push tells a host of its own change.
 `sendfile` had 10 false ends of file in 555 appends, and has none in 546 now that `fsync` and `close` raise the size. A raise before the WRITE's reply would expose
 the next part of a split append, and wait for its locked page. So it starts in the background after that reply.
+
+## The first write after a truncate
+
+A file that may only be mapped has no gate, and keeps its size, because a smaller one drops the pages that a direct read has pinned. Its first write could then wait for a short fill.
+With one write for each open beside constant truncates, readers got SIGBUS, short counts or zeros in 5 of 7 runs of 12 s. The previous release failed 3 of 3 runs of 20 s.
+
+That looked like a limit of the kernel, because a cached write takes its pages before its request. But `fuse_change_attributes_common` clears `S_NOSEC`, so
+the next write asks for `security.capability`, under the inode's lock and before `FUSE_I_SIZE_UNSTABLE`.
+
+| Option | Result |
+|---|---|
+| A gate for every `O_RDWR` open | Not built. It loses direct reads into mappings. |
+| Claim a capability, so that the kernel sends a SETATTR itself | Not built. An append has chosen its offset by then, and that reply resets the bounds that identify it. |
+| Lend the lock to the gate during that GETXATTR, and then lower the size by a child's `stat` (chosen) | No failure in 8 runs of 12 s, nor in two of about 2,200 rounds |
+
+**What remains.**
+
+- `getxattr` sends the same request without the lock. So only a traced `write` or one of its variants counts, and `client/untraced-first-write-fails-readers` still fails.
+  In about 15,000 of its rounds, a read on the truncating host once had only zeros after the header. The cause is unknown.
+- `S_NOSEC` can be left from the write of a closed descriptor, if the mount has voided every reply since.
+- A silent mount's write can already wait for a page. `fuse_perform_write` has then set `FUSE_I_SIZE_UNSTABLE`, so `fuse_read_update_size` ignores a short READ, and only an error unlocks that page.
+- A host whose first open races with the truncate gets no announcement. The MDS could delay that OPEN, which was not built.
