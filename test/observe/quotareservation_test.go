@@ -71,8 +71,9 @@ func TestConcurrentWritersFillQuotaExactly(t *testing.T) {
 						// Each write has its own timeout, because the total time is that of a thousand handovers with their syncs.
 						ctx := harness.NewContext(t)
 						count, err := file.WriteContext(ctx, chunk)
-						writtenBytes.Add(int64(count))
-						if errors.Is(err, syscall.EDQUOT) {
+						if total := writtenBytes.Add(int64(count)); total > byteLimit {
+							return fmt.Errorf("wrote %d bytes, expected at most %d", total, byteLimit)
+						} else if errors.Is(err, syscall.EDQUOT) {
 							return file.CloseContext(ctx)
 						} else if err != nil {
 							return err
