@@ -176,3 +176,18 @@ func TestAuditLogHasEachChangeOnceAcrossFailovers(t *testing.T) {
 	require.Equal(t, expectedByWriter, actualByWriter)
 	require.Equal(t, stored, followed)
 }
+
+// This is an open issue: the rename deletes a name of an audited file, so it should have an entry too.
+func TestAuditLogMissesARenameOntoAnOutsideLink(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	files, ctx := c.getClient(), harness.NewContext(t)
+	require.NoError(t, errors.Join(files.Mkdir(ctx, "/tree", 0o755), files.WriteFile(ctx, "/tree/file", nil, 0o644), files.WriteFile(ctx, "/other", nil, 0o644)))
+	require.NoError(t, errors.Join(files.Link(ctx, "/tree/file", "/removed"), files.Link(ctx, "/tree/file", "/replaced")))
+	c.runCommand("audit", "enable", "/tree")
+	earlierCount := len(c.readAuditLog())
+	require.NoError(t, files.Remove(ctx, "/removed"))
+	require.Len(t, c.readAuditLog(), earlierCount+1)
+	require.NoError(t, files.Rename(ctx, "/other", "/replaced"))
+	require.Len(t, c.readAuditLog(), earlierCount+1)
+}
