@@ -20,6 +20,9 @@ The cause was Linux's autogroups, which divide the processors among sessions. Ea
 guests were in that of the test, and so shared the weight of one server. Each script now starts a session.
 On a machine with a load average of 400 to 700, three guest scripts then took 152, 196 and 98 s. In the shared session they had taken 264, 288 and 169 s at best.
 
+In a full run beside other load, the gain was smaller: `linux/single-appender-loses-record` took 315 and 329 s, with 251 and 282 CPU seconds.
+One run of `linux/restart-in-linux-rename-hides-target` missed its race in all 60 restarts, so only its control still requires that failure.
+
 The present costs are medians of those starved runs, so they still understate the load of the guests.
 
 ## A lockup in the boot
