@@ -89,3 +89,17 @@ All 12 runs passed every check. The turns waited for the host's processors for 2
 | 1 | 1b920a3 | 59,293 (51,296 to 59,673) | 1,212 (647 to 9,568) | 3,739 (1,931 to 13,053) |
 | 3 | 573aadc | 59,196 (56,261 to 59,881) | 795 (721 to 5,571) | 2,147 (1,964 to 8,905) |
 | 3 | 1b920a3 | 57,690 (49,119 to 58,363) | 4,588 (2,556 to 11,797) | 7,934 (5,102 to 13,937) |
+
+## The nightly run on tmpfs, at 0fcd53b6
+
+Three members, 15 s, three alternating runs, with the single witness set and without an audited tree. All 12 runs passed every check.
+The first turn of ca1c134a waited for the host's processors for 108 s, which explains its worst figures; the others waited for 12 s at most.
+
+| Fault | Commit | Saved writes/s | p50, ms | p99, ms | Longest stall, ms |
+|---|---|---|---|---|---|
+| MDS restart | ca1c134a | 59,620 (58,002 to 59,653) | 68 (68 to 130) | 565 (492 to 2,982) | 1,304 (1,149 to 5,445) |
+| MDS restart | 0fcd53b6 | 59,811 (59,803 to 59,827) | 42 (40 to 46) | 479 (438 to 492) | 1,012 (962 to 1,074) |
+| DS loss | ca1c134a | 59,602 (54,823 to 59,647) | 67 (66 to 195) | 360 (348 to 5,308) | 1,001 (964 to 8,114) |
+| DS loss | 0fcd53b6 | 59,755 (59,706 to 59,809) | 43 (39 to 57) | 203 (186 to 377) | 768 (631 to 1,183) |
+
+The CPU time of a turn, with its setup and check, rose by 4%, from 1,079 to 1,120 s.
