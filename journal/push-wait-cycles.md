@@ -62,3 +62,12 @@ the next write asks for `security.capability`, under the inode's lock and before
 - `S_NOSEC` can be left from the write of a closed descriptor, if the mount has voided every reply since.
 - A silent mount's write can already wait for a page. `fuse_perform_write` has then set `FUSE_I_SIZE_UNSTABLE`, so `fuse_read_update_size` ignores a short READ, and only an error unlocks that page.
 - A host whose first open races with the truncate gets no announcement. The MDS could delay that OPEN, which was not built.
+
+## The reset after a truncating open
+
+The kernel sets its size to 0 after the reply to an open with `O_TRUNC`, and sends no request for that. The reset can follow a later write, and then undercuts the mount's lower bounds.
+The next `RWF_APPEND` had the offset 0, and was taken for an overwrite in 20 of 215 rounds, as in the previous release. Beside another descriptor's `O_TRUNC`, every write is now traced,
+and 0 of 235 rounds lost data (`client/append-beside-truncating-open-overwrites`).
+
+An untraced caller still overwrites, because refusing each ambiguous write would refuse all overwrites through that descriptor. Transfers still ended at 0 in 31 of those rounds.
+Both need the bounds to be reset and raised again once the open has returned, which the first request through its descriptor would show. That was not built.

@@ -21,6 +21,15 @@ func (s sizeBounds) mayBeAppendOffset(offset uint64) bool {
 	return s.minAppendOffset <= offset && offset <= max(s.maxAppendOffset, s.max)
 }
 
+// isCertainOverwrite reports whether no append through f can have offset. Another open with O_TRUNC makes every offset possible,
+// because it can reset the kernel's size after a later write. The reset of f itself has preceded its writes.
+func (f *openFile) isCertainOverwrite(offset uint64) bool {
+	p := &f.node.pages
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return offset < p.sizes.minAppendOffset && (p.resetCount == 0 || p.resetCount == 1 && f.isTruncating)
+}
+
 // confirmAppendOffset follows a raise for another host's change. Once a child has held the inode's lock,
 // no append has the old size as its offset, so a write there is known to be an overwrite.
 func (fs *fileSystem) confirmAppendOffset(ctx context.Context, n *node) error {
@@ -44,7 +53,10 @@ func (fs *fileSystem) prepareAppendOffset(ctx context.Context, open *openFile) {
 	p.mutex.Lock()
 	if n.writerCount.Load() == 1 {
 		// No write is in progress.
-		p.sizes.minAppendOffset, p.sizes.maxAppendOffset, p.mayResetSize = p.sizes.min, 0, open.isTruncating
+		p.sizes.minAppendOffset, p.sizes.maxAppendOffset, p.resetCount = p.sizes.min, 0, 0
+	}
+	if open.isTruncating {
+		p.resetCount++
 	}
 	isConfirmed := p.sizes.minAppendOffset >= p.sizes.min
 	p.mutex.Unlock()
@@ -97,7 +109,7 @@ func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, of
 // An overwrite would lose data if the bounds were wrong, as they are after a failed write.
 func (fs *fileSystem) checkUntracedAppend(ctx context.Context, n *node, offset uint64) error {
 	n.pages.mutex.Lock()
-	sizes, mayResetSize := n.pages.sizes, n.pages.mayResetSize
+	sizes, mayResetSize := n.pages.sizes, n.pages.resetCount > 0
 	n.pages.mutex.Unlock()
 	var isOverwrite bool
 	switch path := fs.getPrivatePath(n); {

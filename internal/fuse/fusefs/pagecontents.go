@@ -66,8 +66,8 @@ type pageContents struct {
 	fills, unansweredFills []byteRange
 	// endedFills holds the fills whose reply may not have been sent.
 	endedFills []endedFill
-	// mayResetSize means that an open with O_TRUNC has overlapped the present writers. It sets the kernel's size to 0 at some time after its reply.
-	mayResetSize bool
+	// resetCount is at least the number of opens with O_TRUNC that have overlapped the present writers. Each sets the kernel's size to 0 at some time after its reply.
+	resetCount uint64
 }
 
 type endedFill struct {

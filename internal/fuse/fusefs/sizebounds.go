@@ -167,6 +167,6 @@ func (n *node) recordTruncatingOpen() {
 	n.isStale.Store(true)
 	n.pages.mutex.Lock()
 	defer n.pages.mutex.Unlock()
-	n.pages.mayResetSize = true
+	n.pages.resetCount++
 	n.pages.recordTruncate(observation, 0, false)
 }
