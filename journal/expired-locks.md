@@ -21,5 +21,6 @@ The choice extends the record of expired opens instead of replacing it.
 - A late reclaim must be covered by the record. A client that expires again in the middle of its reclaim holds only some of its locks on the server.
 - `F_GETLK` ends a conflicting expired lock too, because programs take a free lock for the death of its holder.
 - Linux ends all its reclaims at the first `NFS4ERR_NO_GRACE`. A client with expired locks therefore gets `NFS4ERR_RECLAIM_BAD` for its other files.
+- The hour ends one lease after the client's `RECLAIM_COMPLETE`. It first ended one lease after its new session, so a second cutoff before the reclaim lost every lock.
 - `EXCHANGE_ID` waits while the old state is being released. Otherwise a client that returns at that moment conflicts with its own lock.
 - Share denials are not kept: a plain open leaves no record that could prove a conflict.

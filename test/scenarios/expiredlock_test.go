@@ -4,6 +4,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -131,4 +132,19 @@ func TestWriteUnderExpiredLockUndoesNoLaterWrite(t *testing.T) {
 			o.requireIntact(contentByPath{"log": []byte("newer")})
 		})
 	}
+}
+
+func TestExpiredLockOutlastsReturnWithoutReclaim(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod, GracePeriod: shortLeasePeriod})
+	holder := c.NewScriptedNativeClient("holder")
+	file := holder.OpenFile("log")
+	require.NoError(t, file.TryLock())
+	holder.Disconnect()
+	harness.WaitUntil(t, "the lease has expired", func() bool { return c.GetStatus().ClientCount <= 1 })
+	holder.Connect()
+	// The MDS sweeps each second, and ends the expired opens of a recovered client after one lease.
+	time.Sleep(shortLeasePeriod + 3*time.Second)
+	holder.Connect()
+	file.ReclaimOpen()
 }

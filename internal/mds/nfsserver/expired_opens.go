@@ -36,7 +36,7 @@ func (c *compound) checkLateReclaim() error {
 }
 
 func (s *Server) sweepExpiredOpens() {
-	s.logFailure("sweep expired opens", s.opens.SweepExpiredOpens(s.sessions.HasOwner, s.sessions.GetLeasePeriod()))
+	s.logFailure("sweep expired opens", s.opens.SweepExpiredOpens(s.sessions.HasRecoveredOwner, s.sessions.GetLeasePeriod()))
 }
 
 // HasExpiredOpen implements layout.Opens.

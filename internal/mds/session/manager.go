@@ -244,11 +244,12 @@ func (m *Manager) EvictClient(name string) error {
 	return fmt.Errorf("client name %q: %w", name, ErrUnknownClient)
 }
 
-// HasOwner reports whether a confirmed client has ownerID.
-func (m *Manager) HasOwner(ownerID string) bool {
+// HasRecoveredOwner reports whether a client with ownerID has sent RECLAIM_COMPLETE. Until then, it may still need its expired locks.
+func (m *Manager) HasRecoveredOwner(ownerID string) bool {
 	m.mutex.Lock()
 	defer m.unlock()
-	return m.confirmedByOwner[ownerID] != nil
+	confirmed := m.confirmedByOwner[ownerID]
+	return confirmed != nil && confirmed.hasCompletedReclaim.Load()
 }
 
 // Status describes the clients for operators.
