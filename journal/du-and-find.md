@@ -56,3 +56,9 @@ The p99 was 22, 13 and 12 ms without, and 18, 23 and 36 ms with.
 
 An MDS restart in the middle of `du` left its file count exact. After one in the middle of `find --delete`, the trash held exactly the 20,000 matches,
 of which the command reported 143 as missing. Eight writers that raced with a purge of 1,500 files wrote 61, and none of those was deleted.
+
+With 10 million files and 8 pages at a time, at a load average of 190 to 245 and nice 10, `du --by-user` took 36.5 s and `find` without a match 31.2 s,
+or 270,000 and 320,000 files/s. The first two runs of each were stopped after 40 s.
+
+**The target of 1 million files/s is missed in every run.** The CPU time for each file would permit it on two free cores, but no idle machine
+confirmed that, and no profile was taken. **`du` in under 1 s needs a quota:** it then took 27, 27 and 32 ms for 961,006 files, and reads only the counters and the orphans.
