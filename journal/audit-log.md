@@ -50,3 +50,9 @@ An ambiguous case gives no entry, because a false denial would accuse a user. A 
 ## A full disk
 
 Opens add entries without bound. Refusing them would break the promise that reads continue on a full MDS disk, so they are counted between two gap entries.
+
+## Purged names
+
+Operator commands were first recorded with their paths everywhere. `operator/purge-keeps-file-name` then found a patient's name in a backup after its purge,
+in a cluster without an audited tree. The commands of the trash now keep their paths only where they overlap an audited tree. A hash of the path was rejected,
+because a name can be guessed from it.

@@ -31,6 +31,7 @@ func (a AuditedBackend) runCommandWithoutWait(ctx context.Context, entries []aud
 	for index := range entries {
 		entries[index].Actor, entries[index].Result = actor, auditlog.OK
 	}
+	a.omitUnauditedNames(entries)
 	finish := a.AuditLog.BeginCommand(entries)
 	err := execute(&entries)
 	for index := 0; err != nil && index < len(entries); index++ {
@@ -38,6 +39,7 @@ func (a AuditedBackend) runCommandWithoutWait(ctx context.Context, entries []aud
 			entries[index].Result = auditlog.Unknown
 		}
 	}
+	a.omitUnauditedNames(entries)
 	finish(entries)
 	return err
 }
