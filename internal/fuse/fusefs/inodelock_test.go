@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 
@@ -46,4 +47,14 @@ func TestHolderLendsToRaisesOnlyUntilItsGateEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestInterruptedHolderKeepsTheLoanOfARaise(t *testing.T) {
+	var n node
+	n.beginHold(gatingHolder)
+	raise := n.inodeLock.requestLoan(gatingHolder)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Error(t, n.awaitAnnouncedTruncates(ctx, gatingHolder, resizingHolder))
+	require.Equal(t, []*lockLoan{raise}, n.inodeLock.grantedLoans)
 }

@@ -143,6 +143,10 @@ func (n *node) awaitAnnouncedTruncates(ctx context.Context, duringGate, afterGat
 		}
 		for _, loan := range loans {
 			if err := awaitClose(ctx, loan.returned); err != nil {
+				// A raise must not overlap the next holder's append, so endHold still has to wait for it.
+				l.mutex.Lock()
+				l.grantedLoans = append(l.grantedLoans, slices.DeleteFunc(loans, (*lockLoan).isOfGate)...)
+				l.mutex.Unlock()
 				return err
 			}
 		}
