@@ -41,6 +41,14 @@ Linux READ until the MDS returns. Earlier connections go on (`linux/reconnected-
 **Tests:** the script passed 3 of 3 runs, one of them on 6.1. In the last two it also required that all 20 reads return the overwrite.
 `TestLinuxReadOnNewConnectionWaitsForTheMDSOnce` and `TestAwaitContactEndsThePendingCallOfTheMDS` have the rule.
 
+## A witness call hid the revert
+
+With the single witness set, `ds/reverted-vm-answers-linux-writer` read old bytes after the MDS had resumed, in 4 of 12 runs, and no rollback was logged. The idle server's state saves had
+raised its sequence number during the pause. The MDS's witness call then raced with its check of the disk, and advanced the log position, which the run accepted because its snapshot was admitted.
+A witness call now advances it only on a connection that a probe has followed (`TestWitnessCallOnNewConnectionAdvancesThePositionOnlyAfterAProbe`).
+
+The stored record still takes the position, because a new witness needs it from its first call. A reverted run that restarts between such a call and the check can therefore still pass.
+
 ## What remains
 
 A connection that is idle from the snapshot to the revert survives. Its host can read old bytes until the MDS notices:

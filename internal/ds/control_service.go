@@ -13,7 +13,11 @@ import (
 )
 
 // controlService implements control.Service.
-type controlService struct{ *server }
+type controlService struct {
+	*server
+	// probeTimeAtAccept is lastProbeTime when the connection was accepted.
+	probeTimeAtAccept *time.Time
+}
 
 func (s controlService) Identify() control.Identity { return s.getIdentity() }
 

@@ -181,7 +181,7 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		return s.config.acceptControlConnections(ctx, func(ctx context.Context, transport net.Conn, permit *connlimit.Permit) error {
-			return control.ServeConnection(ctx, transport, tlsConfig, controlService{s}, s.copySourceMemory, permit.MarkAuthenticated)
+			return control.ServeConnection(ctx, transport, tlsConfig, controlService{s, s.lastProbeTime.Load()}, s.copySourceMemory, permit.MarkAuthenticated)
 		})
 	})
 	announce := func(ctx context.Context) { s.config.runAnnouncements(ctx, s.getIdentity) }

@@ -35,7 +35,10 @@ func (s controlService) MergeWitnessRecord(_ context.Context, request control.Wi
 	if current := s.admission.current.Load(); current == nil || current.term != request.Record.Committed.Term {
 		request.Record.Committed = witness.Position{}
 	}
-	s.advanceHistory(request.Record.Committed)
+	// A run that resumes from a snapshot is still admitted, but has lost its connections. A probe follows the check of its disk.
+	if s.lastProbeTime.Load() != s.probeTimeAtAccept {
+		s.advanceHistory(request.Record.Committed)
+	}
 	return s.witness.mergeRecord(request, s.endRun)
 }
 
