@@ -26,6 +26,7 @@ The argument needs everything that runs to be as in R'. A review looked for each
 | Both histories have used the same term. | Raft took their entries for equal, so the members silently differed. | The same wait |
 
 Each link between members now starts with the sender's applied position and the random number of its latest term, which the data servers already checked.
+A follower that applied its term's record just after that summary never saw the conflict, which failed the test now and then. A member without a leader now compares again at each election timeout.
 `backup --from-directory` reads the stopped member with its whole log, and `restore` keeps the files of the other history as orphans.
 
 Two kinds of evidence stay unused.

@@ -84,8 +84,8 @@ func (n *node) handleCommitSummary(incarnation uint64, message *raftpb.Message) 
 	}
 }
 
-// compareLeaderLog must precede the first append of a term.
-func (n *node) compareLeaderLog() {
+// compareAllCommits compares the summaries of the connected peers again. It must precede the first append of a term.
+func (n *node) compareAllCommits() {
 	for id, other := range n.peersByID {
 		if other.outbox != nil && other.report.Incarnation == other.senderIncarnation {
 			n.compareCommits(id)

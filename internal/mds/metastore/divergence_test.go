@@ -56,6 +56,9 @@ func TestDivergentMembersKeepTheirCommitsAndServeNothing(t *testing.T) {
 			for range otherEntryCount {
 				commitValue(t, leader, "b", strings.Repeat("x", 8<<10))
 			}
+			waitUntil(t, "both members know the commits of the other history", func() bool {
+				return min(c.members[2].store.GetStatus().CommittedIndex, c.members[3].store.GetStatus().CommittedIndex) >= leader.GetCommittedIndex()
+			})
 
 			c.startMembers(1)
 			for _, id := range testMemberIDs {

@@ -114,7 +114,7 @@ func (n *node) beginLeadership() {
 	tail.Entries = append(tail.Entries, witness.Entry{Term: current.term})
 	current.witnesses = startWitnessWriter(n, n.wonConfig, tail)
 	n.leadership = current
-	n.compareLeaderLog()
+	n.compareAllCommits()
 }
 
 func (n *node) endLeadership() {

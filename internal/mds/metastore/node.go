@@ -229,6 +229,8 @@ func (n *node) handleTick() {
 	n.logAgeTicks++
 	if n.leaderlessTicks++; n.leaderID.getValue() != raft.None {
 		n.leaderlessTicks = 0
+	} else if n.leaderlessTicks%electionTicks == 0 {
+		n.compareAllCommits() // This member may have applied a conflicting entry since a peer's summary.
 	}
 	if n.pendingRequestCount == 0 && n.logAgeTicks >= idleFrameTicks && n.state != n.requestedState {
 		n.requestLogWrite(logRequest{mustSync: true})
