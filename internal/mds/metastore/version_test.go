@@ -62,11 +62,12 @@ func TestMemberRefusesAPeerWithAnotherStoreVersion(t *testing.T) {
 func TestWaitingMemberNamesAPeerOfAnotherRelease(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.startMembers(1)
-	connection, err := (&tls.Dialer{Config: c.clientTLS}).DialContext(t.Context(), "tcp", *c.members[1].address.Load())
-	require.NoError(t, err)
-	defer connection.Close()
-	require.NoError(t, newWireConnection(connection).sendValue(hello{Version: wireVersion - 1, Sender: identity{MemberID: 2}}))
 	waitUntil(t, "the reason names the release", func() bool {
+		// Like a real peer, this dials again, because the member closes a connection whose hello is late.
+		if connection, err := (&tls.Dialer{Config: c.clientTLS}).DialContext(t.Context(), "tcp", *c.members[1].address.Load()); err == nil {
+			defer connection.Close()
+			_ = newWireConnection(connection).sendValue(hello{Version: wireVersion - 1, Sender: identity{MemberID: 2}})
+		}
 		return strings.HasPrefix(c.members[1].store.GetStatus().WaitReason, "member 2 runs another release")
 	})
 }
