@@ -177,7 +177,9 @@ func TestFindDeletesOnlyClosedAndUnchangedFiles(t *testing.T) {
 	require.NoFileExists(t, c.getPath(1, "scratch/old"))
 	require.FileExists(t, c.getPath(1, "moved/file"))
 
-	require.NotContains(t, c.requireCommand("audit", "log"), "/scratch/old", "a deleted name outside the audited trees")
+	auditLog := c.requireCommand("audit", "log")
+	require.Contains(t, auditLog, "find --delete")
+	require.NotContains(t, auditLog, "/scratch/old", "a deleted name outside the audited trees")
 	c.requireCommand("audit", "enable", "/scratch")
 	waitUntil(t, "the command deletes the closed file", func() bool {
 		return c.requireCommand("find", "/scratch", "--name", "late", "--unmodified-for", "60d", "--delete") == "/scratch/late\n"
