@@ -681,6 +681,7 @@ of its time, and [`docs/`](../docs) describes the present. Each section lists th
 - [The nightly benchmark](nightly-benchmark.md)
 - [Speed of the nightly run on one machine](nightly-speed.md)
 - [The full-size run on separate machines](scale-run.md)
+- [The single witness set on separate machines](witness-set-on-separate-machines.md)
 - [Small files](small-files.md)
 - [Baseline](baseline.md)
 
