@@ -1,6 +1,6 @@
 # An independent fault check of the witnesses, the undo and the restore
 
-The tester wrote none of [the witnesses](witness-quorums.md), [the undo](undo-by-position.md) or [the prefixes](current-prefix.md).
+The author of this check wrote none of [the witnesses](witness-quorums.md), [the undo](undo-by-position.md) or [the prefixes](current-prefix.md).
 All runs used real processes on one machine, with state on tmpfs and a load average of 30 to 260. They ran on b04cf6f5 to d9d130be.
 
 ## Runs

@@ -1,6 +1,6 @@
 # The promise check after the cache, forwarders and defragmentation
 
-The tester wrote none of the product code. The method is in [guarantees.md](../docs/guarantees.md).
+The author of this check wrote none of the product code. The method is in [guarantees.md](../docs/guarantees.md).
 
 ## What the checker did not reach
 

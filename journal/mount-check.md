@@ -1,6 +1,6 @@
 # Independent check of pushes, cached `O_RDWR` and `ETXTBSY`
 
-The tester wrote none of [that code](pushed-file-versions.md). Runs used Linux 7.3 unless stated, at load averages of 14 to 270 on 32 cores. The control is ca1c134a.
+The author of this check wrote none of [that code](pushed-file-versions.md). Runs used Linux 7.3 unless stated, at load averages of 14 to 270 on 32 cores. The control is ca1c134a.
 
 ## Defects
 
@@ -41,7 +41,7 @@ The tester wrote none of [that code](pushed-file-versions.md). Runs used Linux 7
 | 99 mounts follow one file with `sendfile` | No missed append. A synced append took 23 and 35 ms, against 2.5 and 5.1 without readers. |
 | The host of a running program dies | Writable at once if it restarts; 91 s after an MDS restart if it does not |
 
-One more model run failed on that `node pause`. The tester's own errors spoiled a few: a fault injector inherited a descriptor and waited for
+One more model run failed on that `node pause`. Errors in the check itself spoiled a few: a fault injector inherited a descriptor and waited for
 the MDS that it had killed, and three scripts had wrong commands. The first four versions of the `O_DIRECT` test lost nothing.
 
 **Checked:** Close-to-open, No stale reads, No late writes, Append, Truncate, Allocation, Holes, Growing files, Mappings, Exactly once, Rename,

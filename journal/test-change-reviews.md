@@ -199,7 +199,7 @@ average near 100. The simulation passed its default schedules and 20,000 further
 
 ## Changes since 573aadc
 
-Each was read by a reviewer who wrote neither the change nor the fix.
+Each was reviewed independently of the change and the fix.
 
 | Test | Change | Verdict |
 |---|---|---|
