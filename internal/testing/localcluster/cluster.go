@@ -160,6 +160,7 @@ func (c *Cluster) saveConfig(config Config, keptBlocks portBlocks) error {
 		closeFiles(markers)
 		return err
 	}
+	next.PortBlocks.claimBlocks(filepath.Join(c.directory, descriptionFileName))
 	c.Close()
 	c.markers = markers
 	c.setDescription(next)

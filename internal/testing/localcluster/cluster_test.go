@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -53,6 +54,21 @@ func TestPortBlockStaysReservedWhileAnyHolderRemains(t *testing.T) {
 	closeFiles(firstMarkers)
 	_, err = bindMarker(blocks[0], true)
 	require.ErrorContains(t, err, "address already in use")
+}
+
+func TestNewClustersAvoidPortsOfStoppedClusterUntilItsRemoval(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	stopped := createCluster(t, Config{DataServerCount: 90})
+	stopped.Close()
+	stoppedBlocks := stopped.description.PortBlocks
+	firstEphemeralPort, lastEphemeralPort := readEphemeralPortRange()
+	candidates := slices.DeleteFunc(listCandidateBlocks(), func(firstPort int) bool {
+		return firstPort+portBlockSize > firstEphemeralPort && firstPort <= lastEphemeralPort
+	})
+	require.ElementsMatch(t, stoppedBlocks, candidates[len(candidates)-len(stoppedBlocks):])
+
+	require.NoError(t, os.RemoveAll(stopped.Directory()))
+	require.False(t, slices.ContainsFunc(stoppedBlocks, isBlockClaimed))
 }
 
 func TestAddingDataServersKeepsExistingAddresses(t *testing.T) {

@@ -81,20 +81,23 @@ func allocatePortBlocks(count int) (portBlocks, []*os.File, error) {
 	return blocks, markers, nil
 }
 
-// listCandidateBlocks returns every block in random order. Blocks that overlap
-// the ephemeral range come last, for hosts where that range covers all ports.
+// listCandidateBlocks returns every block in random order. Claimed blocks follow the others.
+// Blocks that overlap the ephemeral range come last, for hosts where that range covers all ports.
 func listCandidateBlocks() []int {
 	firstEphemeralPort, lastEphemeralPort := readEphemeralPortRange()
-	var preferred, ephemeral []int
+	var preferred, claimed, ephemeral []int
 	for _, index := range rand.Perm((maxPort + 1 - minPort) / portBlockSize) {
 		firstPort := minPort + index*portBlockSize
-		if firstPort+portBlockSize <= firstEphemeralPort || firstPort > lastEphemeralPort {
-			preferred = append(preferred, firstPort)
-		} else {
+		switch {
+		case firstPort+portBlockSize > firstEphemeralPort && firstPort <= lastEphemeralPort:
 			ephemeral = append(ephemeral, firstPort)
+		case isBlockClaimed(firstPort):
+			claimed = append(claimed, firstPort)
+		default:
+			preferred = append(preferred, firstPort)
 		}
 	}
-	return slices.Concat(preferred, ephemeral)
+	return slices.Concat(preferred, claimed, ephemeral)
 }
 
 // readEphemeralPortRange returns Linux's default range if the setting is unreadable.
