@@ -6,7 +6,7 @@
 #   SYSTEM     mirrorfs, or a peer with a script in PEERS: gluster, ceph, moosefs, seaweedfs
 #   WORKLOAD   stream, append_4k, append_64k, create, metadata (the default, in this order), tasks, tools, ordered_writes, fair_share
 # Environment: MIRRORFS and POSIXLOAD (programs; default: on PATH), PEERS (directory of the
-# peer scripts; default ../shared/peers), RUNS (3), METADATA_RUNS (1 to 2; default 1), DURATION (10s).
+# peer scripts; required for a peer), RUNS (3), METADATA_RUNS (1 to 2; default 1), DURATION (10s).
 set -euo pipefail
 (($# >= 2)) || { echo "usage: $0 SYSTEM DIRECTORY [WORKLOAD...]" >&2; exit 2; }
 system=$1
@@ -21,7 +21,7 @@ if [[ $system == mirrorfs ]]; then
   stop_cluster() { "${MIRRORFS:-mirrorfs}" down "$directory" && rm -rf --one-file-system "$directory"; }
 else
   data_directory=$directory/data
-  peer_script=${PEERS:-../shared/peers}/$system.sh
+  peer_script=${PEERS:?PEERS must name the directory of the peer scripts}/$system.sh
   start_cluster() { "$peer_script" up "$directory" 4; }
   stop_cluster() { "$peer_script" down "$directory"; }
 fi

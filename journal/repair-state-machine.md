@@ -23,9 +23,9 @@ fact: a mirror holds the saved writes with epochs in `[From, Until)`, once its p
 - A composite source is a chain of intervals without a gap.
 - A truncate sets the cut on every mirror, reachable or not, so it never makes a mirror stale.
 
-## Where this departs from the starting design
+## Where this departs from the first plan
 
-| Starting design | Built | Reason |
+| First plan | Built | Reason |
 |---|---|---|
 | Only "may be absent" handles are valid for one data server boot | All handles are | A restart can hide a rollback. With one rule, no client can touch a restarted server before the MDS has reconsidered the file, and write verifiers stop mattering. It costs each open writer one error report. |
 | A composite source is built in a new object | The partial mirrors are written over the replaced one | It copies only what was written during the outage, not the whole file. The base only gains saved data, so an interruption leaves it as usable as before. It starts only when the chain has no gap. |

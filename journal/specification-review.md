@@ -140,7 +140,7 @@ It covered `mds/{layout,filestate,fleet}`, and the main paths of `mds/{repair,me
 | **Saved data was lost.** A truncated a file, B saved data, and a restart lost A's reply. A's repeated truncate removed B's data. | SETATTR had no replay record. | It has one, in the batch of the change. So has an OPEN that truncates. | `TestInterruptedTruncateSparesLaterWrites` |
 | **A reader got zeros that the file never held**, if a truncate's cut reached the mirror before the recall reached the reader. For a verified file the read counted as damage. | The data server filled a short object up to the size in the handle. That also disabled the Go client's own check of short reads. | If the object's minimum epoch is above the handle's, missing bytes give STALE. Reads through the MDS use the same rule. | `TestReaderThatMissesATruncateGetsNoZeros`, `TestCutBytesAreNeitherZerosNorDamageForAnOlderReader` |
 | **A power loss soon after the first start could lose a whole store**, of a data server or of the MDS. | A store synced only the parents of directories that it had created itself. Its callers create them first. | A new store syncs all its ancestors (`internal/platform/durabledir`). | `TestStoreInAnUnsyncedDirectorySurvivesPowerLoss`, in both stores |
-| A data server reported a log position up to a second older than the one it knew (invariant 10). | It reported the stored position. | It reports that of the latest probe. | `TestProbedHistoryIsReportedAtOnceAndPersistedInTheBackground` |
+| A data server reported a log position up to a second older than the one it knew. | It reported the stored position. | It reports that of the latest probe. | `TestProbedHistoryIsReportedAtOnceAndPersistedInTheBackground` |
 | A root Go client kept set-ID bits when it wrote for another user. | Batched commits carried root's credential. | Such files' commits go in a second batch, as the user nobody. | `TestNamespace/OnlyAnUnprivilegedWriteClearsSetIDBits` |
 | A client whose packets to one data server were dropped waited for two 10 s timeouts. | The second connection had the full timeout again. | After a timeout, a connection must answer NULL within 2 s. One run stalled for 13.1 s. | `TestSilentServerFailsSoonerTheSecondTimeAndCanReturn` |
 

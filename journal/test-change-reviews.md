@@ -80,7 +80,7 @@ Renames, moved tests and added assertions are not listed.
 | The simulation's `checkReclaimVerdict` | A closed file needs no evidence. | Yes. It had no open to reclaim. | Yes. The oracle must have seen the close. | None. |
 | The simulation's host oracle | Three kinds of unsaved data [may vanish after a read](write-back-simulation.md). | Yes for the first two: nothing promises that unsaved data stays. No for the third, which can tear an append. | Yes for saved data. The third also skips the check against later truncates. | None. The third is a listed limit: hiding that tail could lose an acknowledged write. |
 | `TestRevokedWritersKeepInvariants` | It gained an ordered fault. | Yes. It reached its required state by chance. | Stricter. | None. |
-| The checker's `mds_restart_one_down` (`2370e29`) | It waits until the peer has caught up. | Yes. An excluded peer cannot prove that the restarted disk is current, so invariant 10 requires the wait. | No. The second kill can no longer fall into the election after the first. A peer that never catches up still fails the run. | Accepted. Why seed 9011's exclusion outlasted 3 s was not established. |
+| The checker's `mds_restart_one_down` (`2370e29`) | It waits until the peer has caught up. | Yes. An excluded peer cannot prove that the restarted disk is current, so the promise about old disks requires the wait. | No. The second kill can no longer fall into the election after the first. A peer that never catches up still fails the run. | Accepted. Why seed 9011's exclusion outlasted 3 s was not established. |
 | The benchmark's repair check | A report or an interrupted create excuses no repair. | Yes. | Stricter. | None. |
 | `writelog`, `contention_test.go`, `fusefs/file_test.go` | Removed with their code. | No. | Yes. The convergence test moved with all its seeds. | None. |
 
@@ -90,7 +90,7 @@ Renames, new parameters and added assertions are not listed.
 
 | Test | Change | Was the old test wrong? | As strict? | Action |
 |---|---|---|---|---|
-| `TestThreeMemberClusterServesCommandsAfterLeaderIsKilled` | It waits without the `wait` command. | Yes. It required success with a member down, against invariant 13. | Yes. The condition is the same, `status` and `cat` still run, and `TestWaitFailsWhileAMemberIsDown` covers the command. | None. |
+| `TestThreeMemberClusterServesCommandsAfterLeaderIsKilled` | It waits without the `wait` command. | Yes. It required success with a member down, against the promise about health. | Yes. The condition is the same, `status` and `cat` still run, and `TestWaitFailsWhileAMemberIsDown` covers the command. | None. |
 | `TestUnfinishedReturnHoldsBackWritersAndTruncatesWithoutEvidence` | A verification precedes the reserved grant. | Yes. The immediate grant let an append overwrite discarded bytes. | Yes. The other writer and the truncate must still wait. | None. |
 | The benchmark's copy check (`6cba3f6`) | A fence that shortens a mirror can replace the copy. | Yes. An unsaved append may be removed. | Yes. It applies only to injected appends, the overwritten half of the files still needs a copy, and all mirrors must end equal. | None. |
 | `TestAbandonedChangeSuspendsCachedLookupsUntilItsReply` | Another client observes the change before the lookup. | It required more than is promised. A canceled call may take effect at any later time, so no caller can tell the difference. | Weaker by that. It gained the case that can be observed. | None. |

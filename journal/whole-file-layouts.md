@@ -7,7 +7,7 @@ data servers, and a repair would lock only one segment. pNFS allows this: a layo
 
 ## How we knew it fails
 
-The protocol notes (section 3.9) record a measurement made before this code existed, on Linux 6.1 and 6.12. With
+A measurement was made before this code existed, on Linux 6.1 and 6.12. With
 mirrored 4 MiB segments on different devices, a contiguous write across a boundary sent mirror 0's last batch, up
 to 1 MiB, to the *next* segment's device and filehandle. It happened at 9 of 9 boundaries, and `fsync` succeeded.
 The mirrors of one request share a single `pg_lseg` in `nfs_pageio_add_request`. We did not repeat the measurement.

@@ -28,7 +28,7 @@ func (c *change) String() string {
 		c.number, c.hostIndex, c.isAppend, c.offset, c.length, c.returnTime.Seconds())
 }
 
-// precedes reports whether c must take effect before later, if at all (invariant 12).
+// precedes reports whether c must take effect before later, if at all (the promise "No late writes").
 // An append may move past another host's write until it is confirmed, but never past a truncate.
 func (c *change) precedes(later *change) bool {
 	switch isTruncate := later.length == 0; {

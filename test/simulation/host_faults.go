@@ -11,7 +11,7 @@ type Workload int
 const (
 	// WorkloadBlocks has model clients, half of them like Linux, that write single blocks under all faults.
 	WorkloadBlocks Workload = iota
-	// WorkloadContention has hosts and no fault, so any evidence is false (invariant 13).
+	// WorkloadContention has hosts and no fault, so any evidence is false.
 	WorkloadContention
 	// WorkloadHostFaults adds faults of the hosts and of the metadata server.
 	WorkloadHostFaults

@@ -147,7 +147,7 @@ func (m *metadataServer) checkReclaimVerdict(key clientstate.Key, hasReclaimedOp
 	}
 }
 
-// checkGrant verifies invariants 2 to 4 for a new read-write layout.
+// checkGrant verifies that a new read-write layout has two copies and a durable intent, and overlaps no repair copy.
 func (m *metadataServer) checkGrant(key clientstate.Key, grant recovery.Grant) {
 	m.trace("mds: grants epoch %d to client %d", grant.Epoch, key)
 	stores := make([]object.StoreID, len(grant.Mirrors))
@@ -191,7 +191,7 @@ func (m *metadataServer) checkFence(fence recovery.Fence) {
 	}
 }
 
-// checkCopyStart verifies invariant 4 against the disks, not against what recovery believes.
+// checkCopyStart verifies the preconditions of a copy against the disks, not against what recovery believes.
 func (m *metadataServer) checkCopyStart(planned recovery.Copy) {
 	m.isCopyRunning = true
 	m.count("copies: " + planned.Mode.String())

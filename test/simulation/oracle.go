@@ -121,7 +121,7 @@ func (w *world) getVersion(block uint64, id writeID) version {
 	return w.oracle.getWrite(id).version
 }
 
-// checkRead verifies invariants 8 and 9.
+// checkRead verifies that a read returns no stale data, and no zeros in place of saved data.
 func (w *world) checkRead(read observedRead, location recovery.Location, id writeID) {
 	w.count("checked reads")
 	actual := w.getVersion(read.block, id)
