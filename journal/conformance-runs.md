@@ -2,7 +2,19 @@
 
 The results are in [docs/conformance.md](../docs/conformance.md).
 
-## The current runs
+## The latest runs
+
+They used mirrorfs `e6c4b81b` with `--linux-sync` for pynfs, and the revisions of the suites below, at a load average of 100 to 300. Each ran once, and nothing changed.
+
+| Suite | Result |
+|---|---|
+| pynfs `all`, minor versions 2 and 1 | 186 of 198 and 173 of 184, with the same failed tests |
+| pynfs `flex` | 27 of 27 |
+| pjdfstest on FUSE, Linux 7.3 | 238 of 238 files, 8,798 tests |
+
+The other pynfs tests, cthon04, fsx and the kernel's NFS client were not repeated.
+
+## The second release
 
 They used mirrorfs `f4f427b`, pynfs `cd47018`, pjdfstest `85a8aea`, cthon04 `d246a59` and fsx `51346b3c`, on a machine with a
 load average of 100 to 300. Nothing regressed. ALLOC1 to 3 now pass. DELEG26 is new in pynfs, and needs a delegation.
