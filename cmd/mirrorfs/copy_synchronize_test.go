@@ -34,3 +34,14 @@ func TestRepeatedMigrationMakesTreesEqual(t *testing.T) {
 	runCommand(t, cluster, "cp", "-a", "--exclude", "/tree/job.log", remotePrefix+"/tree", result)
 	require.Equal(t, describeTree(t, source), describeTree(t, result))
 }
+
+func TestDeleteFinishesCopyThroughLinkInItsDestination(t *testing.T) {
+	t.Parallel()
+	cluster, target := clustertest.Start(t, clustertest.Options{}), t.TempDir()
+	runCommand(t, cluster, "mkdir", "/tree")
+	uploadFile(t, cluster, "/tree/file", "saved")
+	require.NoError(t, os.Symlink(target, target+"/self"))
+	_, err := cluster.RunCommand("cp", "-a", "--delete", remotePrefix+"/tree/.", target+"/self")
+	require.ErrorContains(t, err, "self: the path of the source or the destination leads through it")
+	require.FileExists(t, target+"/self/file")
+}

@@ -66,6 +66,8 @@ type copier struct {
 	replacesNewer bool
 	// sourceRoot is the source argument that the walk is in.
 	sourceRoot entry
+	// traversedFiles has what the paths of the arguments lead through. It is set only with Options.DeletesExtraneous.
+	traversedFiles []entry
 	// destination is the last argument of Copy.
 	destination Location
 	workers     errgroup.Group
@@ -117,6 +119,9 @@ func Copy(ctx context.Context, sources []Location, destination Location, options
 	c := &copier{options: options, destination: destination, links: newLinkTable(), postponedNames: map[inodePair][]postponedName{}}
 	c.replacesNewer, c.options.IsUpdate = !options.IsUpdate, options.IsUpdate || options.ComparesContent
 	c.workers.SetLimit(cmp.Or(options.ParallelFileCount, DefaultParallelFileCount))
+	if options.DeletesExtraneous {
+		c.traversedFiles = append(listTraversedFiles(ctx, sources[0]), listTraversedFiles(ctx, destination)...)
+	}
 	isTargetUsed := make(map[string]bool)
 	for _, source := range sources {
 		c.recordError(ctx, c.copyArgument(ctx, source, resolved, isTargetUsed))

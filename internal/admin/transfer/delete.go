@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"strings"
 	"sync"
 
@@ -112,8 +113,29 @@ func (c *copier) checkAncestorsOutsideSource(ctx context.Context, directory entr
 	}
 }
 
+// listTraversedFiles returns the directories and symbolic links without which the path of location does not resolve.
+func listTraversedFiles(ctx context.Context, location Location) []entry {
+	resolver := linkResolver{targetFileSystem: Local{}, remainingLinkCount: maxSymlinkCount}
+	start := Location{FileSystem: location.FileSystem, Path: "."}
+	if path.IsAbs(location.Path) {
+		start.Path = "/"
+	}
+	resolver.resolvePath(ctx, start, strings.Split(location.Path, "/"))
+	return resolver.traversed
+}
+
+// checkNotTraversed keeps a deletion from cutting the copy off from its source or its destination.
+func (c *copier) checkNotTraversed(ctx context.Context, file entry) error {
+	for _, traversed := range c.traversedFiles {
+		if isTraversed, err := isSameFile(ctx, traversed, file); err != nil || isTraversed {
+			return cmp.Or(err, fmt.Errorf("cannot delete %s: the path of the source or the destination leads through it", file.Path))
+		}
+	}
+	return nil
+}
+
 func (c *copier) deleteFile(ctx context.Context, file entry) (isDeleted bool) {
-	err := ctx.Err()
+	err := cmp.Or(ctx.Err(), c.checkNotTraversed(ctx, file))
 	if err == nil && !c.options.IsDryRun {
 		err = file.FileSystem.Remove(ctx, file.Path)
 	}

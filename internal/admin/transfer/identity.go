@@ -95,14 +95,17 @@ func listAncestors(ctx context.Context, file entry) (ancestors []inodeVersion) {
 type linkResolver struct {
 	targetFileSystem   FileSystem
 	remainingLinkCount int
+	// traversed has each file that a component has named.
+	traversed []entry
 }
 
 func (r *linkResolver) resolvePath(ctx context.Context, directory Location, components []string) []entry {
 	current, err := statEntry(ctx, directory.join(components[0]), false)
-	components = components[1:]
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil
+	}
+	components, r.traversed = components[1:], append(r.traversed, current)
+	switch {
 	case !current.isSymlink() && len(components) == 0:
 		return []entry{current}
 	case !current.isSymlink():

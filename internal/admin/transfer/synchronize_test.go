@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
@@ -112,6 +113,23 @@ func TestDeleteKeepsSourceAndTargetsOfUnreadableSource(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, summary.ErrorCount)
 	require.Equal(t, []string{"c"}, listFiles(t, "target", false))
+}
+
+func TestDeleteKeepsWhatItsArgumentsLeadThrough(t *testing.T) {
+	for _, test := range []struct{ source, destination, kept string }{
+		{"target/input/.", "target", "input"},
+		{"alias/.", "target", "input"},
+		{"source/.", "target/self", "self"},
+		{"source/.", "target/old/..", "old"},
+	} {
+		t.Run(test.source+" "+test.destination, func(t *testing.T) {
+			createFiles(t, "source/a", "source/b/c", "target/old/extra")
+			require.NoError(t, errors.Join(os.Symlink("../source", "target/input"), os.Symlink("target/input", "alias"), os.Symlink(".", "target/self")))
+			err := copyWithOptions(t, Local{}, Options{IsRecursive: true, DeletesExtraneous: true}, test.source, test.destination)
+			require.Equal(t, []string{"a", "b", "b/c", test.kept}, listFiles(t, "target", false))
+			require.ErrorContains(t, err, test.kept+": the path of the source or the destination leads through it")
+		})
+	}
 }
 
 func TestDeleteKeepsExcludedNameWithSpecialCharacters(t *testing.T) {
