@@ -177,8 +177,7 @@ func TestAuditLogHasEachChangeOnceAcrossFailovers(t *testing.T) {
 	require.Equal(t, stored, followed)
 }
 
-// This is an open issue: the rename deletes a name of an audited file, so it should have an entry too.
-func TestAuditLogMissesARenameOntoAnOutsideLink(t *testing.T) {
+func TestAuditLogRecordsARenameOntoAnOutsideLink(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{})
 	files, ctx := c.getClient(), harness.NewContext(t)
@@ -188,6 +187,28 @@ func TestAuditLogMissesARenameOntoAnOutsideLink(t *testing.T) {
 	earlierCount := len(c.readAuditLog())
 	require.NoError(t, files.Remove(ctx, "/removed"))
 	require.Len(t, c.readAuditLog(), earlierCount+1)
-	require.NoError(t, files.Rename(ctx, "/other", "/replaced"))
-	require.Len(t, c.readAuditLog(), earlierCount+1)
+	require.NoError(t, errors.Join(files.Rename(ctx, "/other", "/replaced"), files.Rename(ctx, "/replaced", "/other")))
+	require.NoError(t, errors.Join(files.WriteFile(ctx, "/unrelated", nil, 0o644), files.Rename(ctx, "/unrelated", "/other")))
+	require.Equal(t, []string{"delete /removed ok", "rename /other ok"}, c.summarizeAuditLog()[earlierCount:])
+}
+
+func TestAuditLogHasTrashPathsOfARenamedTree(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	files, ctx := c.getClient(), harness.NewContext(t)
+	c.runCommand("trash", "enable", "/")
+	require.NoError(t, errors.Join(files.Mkdir(ctx, "/tree", 0o755), files.Mkdir(ctx, "/outside", 0o755)))
+	c.runCommand("audit", "enable", "/tree")
+	for _, name := range []string{"/tree/purged", "/tree/restored", "/outside/purged", "/outside/restored"} {
+		require.NoError(t, errors.Join(files.WriteFile(ctx, name, nil, 0o644), files.Remove(ctx, name)))
+	}
+	require.NoError(t, files.Rename(ctx, "/tree", "/renamed"))
+	earlierCount := len(c.readAuditLog())
+	for _, directory := range []string{"/tree", "/outside"} {
+		c.runCommand("trash", "purge", directory+"/purged")
+		c.runCommand("trash", "restore", directory+"/restored", "--to", directory+"-file")
+	}
+	require.Equal(t, []string{
+		"trash purge /tree/purged ok", "trash restore /tree/restored ok", "trash purge  ok", "trash restore  ok",
+	}, c.summarizeAuditLog()[earlierCount:])
 }

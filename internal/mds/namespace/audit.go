@@ -84,6 +84,16 @@ func (n *Namespace) IsAudited(id object.FileID) bool {
 	return isAudited || err != nil && !isAbsent(err)
 }
 
+// IsEntryAudited is IsAudited for the file at the live location, and false if there is none. A BatchHook may call it.
+func (n *Namespace) IsEntryAudited(location Location) bool {
+	var candidates bucket
+	if _, err := readRecord(n.leader, makeBucketKey(location.Directory, n.hashName(location.Name)), &candidates); err != nil {
+		return true
+	}
+	index := candidates.findIndex(location.Name)
+	return index >= 0 && n.IsAudited(candidates.entries[index].ID)
+}
+
 // isAudited is true if file, or one of its ancestors in the snapshot, is audited as a live file.
 func (r snapshotReader) isAudited(file object.FileID) (bool, error) {
 	if isAudited := r.namespace.IsAudited(file); isAudited || file == r.snapshot.Directory {

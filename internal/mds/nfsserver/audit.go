@@ -71,7 +71,8 @@ func (c *compound) isEventAudited(event auditEvent, file object.FileID) bool {
 			return true
 		}
 	}
-	return false
+	// A rename also deletes the name of the file that it replaces.
+	return event.operation == auditlog.Rename && c.namespace.IsEntryAudited(event.target)
 }
 
 func (c *compound) newAuditEntry(event auditEvent, file object.FileID) auditlog.Entry {

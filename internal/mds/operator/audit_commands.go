@@ -14,7 +14,11 @@ import (
 )
 
 // AuditedBackend is a Backend that records each call that changes something. An entry has the name of the call's command.
-type AuditedBackend struct{ *Backend }
+type AuditedBackend struct {
+	*Backend
+	// auditedTrashPaths has the paths of one call that select deletions from an audited tree, which may have been renamed since.
+	auditedTrashPaths map[string]bool
+}
 
 // runCommand executes a call with the given entries. execute can replace them, and set the result of some.
 func (a AuditedBackend) runCommand(ctx context.Context, entries []auditlog.Entry, execute func(entries *[]auditlog.Entry) error) error {
@@ -224,6 +228,7 @@ func (a AuditedBackend) SetRetention(ctx context.Context, retention admin.Retent
 
 // PurgeTrash implements admin.Backend. The call that finds nothing more has no entry.
 func (a AuditedBackend) PurgeTrash(ctx context.Context, treePath []byte) (count int, err error) {
+	a.auditedTrashPaths = map[string]bool{string(treePath): a.hasAuditedDeletions(treePath)}
 	err = a.runCommand(ctx, []auditlog.Entry{{Operation: "trash purge", Path: treePath}}, func(entries *[]auditlog.Entry) error {
 		if count, err = a.Backend.PurgeTrash(ctx, treePath); count > 0 {
 			(*entries)[0].Detail = fmt.Sprint("entry count ", count)
@@ -238,7 +243,11 @@ func (a AuditedBackend) PurgeTrash(ctx context.Context, treePath []byte) (count 
 // RestoreTrash implements admin.Backend, with an entry for each restoration.
 func (a AuditedBackend) RestoreTrash(ctx context.Context, restorations []admin.Restoration) (results []admin.RestorationResult, err error) {
 	entries := make([]auditlog.Entry, len(restorations))
+	a.auditedTrashPaths = map[string]bool{}
 	for index, restoration := range restorations {
+		if a.isDeletionAudited(toTrashKey(restoration.TrashKey)) {
+			a.auditedTrashPaths[string(restoration.Path)] = true
+		}
 		entries[index] = auditlog.Entry{Operation: "trash restore", Path: restoration.Path, NewPath: restoration.Target}
 	}
 	err = a.runCommand(ctx, entries, func(*[]auditlog.Entry) error {
