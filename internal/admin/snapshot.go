@@ -78,7 +78,7 @@ type SnapshotDifference struct {
 	Path []byte       `json:"path"`
 	Old  SnapshotFile `json:"old,omitzero"`
 	New  SnapshotFile `json:"new,omitzero"`
-	// OldPaths has the names of the regular file New in the old snapshot, if it had the same content there.
+	// OldPaths has the names of New in the old snapshot, if it is a regular file that had the same content there, or a special file with several links.
 	OldPaths [][]byte `json:"old_paths,omitzero"`
 	// HasOnlyNewTimes means that Old and New are one directory, of which only the entries and the times differ.
 	HasOnlyNewTimes bool `json:"only_new_times,omitzero"`

@@ -127,12 +127,20 @@ func TestReplicateRefusesForeignChangesAfterAnInterruptedRun(t *testing.T) {
 	c.requireReplica(directory)
 }
 
-// This is an open issue: both names should have a link count of 2.
-func TestReplicateSeparatesAHardLinkedSymbolicLinkThatMovesIntoTheTree(t *testing.T) {
+func TestReplicateAndRestoreKeepHardLinksOfSpecialFilesInAMovedDirectory(t *testing.T) {
+	const describeLinksScript, expected = `find link fifo moved/* -printf '%n %y\n'; test fifo -ef moved/fifo`, "2 l\n2 p\n2 p\n2 l\n"
 	c, directory := startCluster(t, clustertest.Options{MountCount: 1}), t.TempDir()
-	runScriptIn(t, c.getPath(0), "mkdir project outside; ln -s target project/first; ln -P project/first outside/second")
+	runScriptIn(t, c.getPath(0), "mkdir project outside; ln -s target project/link; mkfifo project/fifo; ln -P project/link project/fifo outside")
 	c.replicateProject(directory)
-	runScriptIn(t, c.getPath(0), "mv outside project/moved")
-	c.replicateProject(directory)
-	require.Equal(t, "1 target\n1 target\n", runScriptIn(t, directory, `find first moved/second -printf '%n %l\n'`))
+	for _, script := range []string{"mv outside project/moved", "mv project/moved project/renamed", "mv project/renamed project/moved"} {
+		runScriptIn(t, c.getPath(0), script)
+		c.replicateProject(directory)
+		c.requireReplica(directory)
+	}
+	require.Equal(t, expected, runScriptIn(t, directory, describeLinksScript))
+
+	c.requireCommand("snapshot", "create", "/project", "linked")
+	runScriptIn(t, c.getPath(0, "project"), "mv moved renamed")
+	c.requireCommand("snapshot", "restore", "/project", "linked")
+	require.Equal(t, expected, runScriptIn(t, c.getPath(0, "project"), describeLinksScript))
 }

@@ -93,14 +93,14 @@ func (p *ReplicaPlan) replicateFile(ctx context.Context, c *copier, file *replic
 	first := file.names[0]
 	linkedPath := cmp.Or(file.existingPath, first.path)
 	linked := p.Destination.appendPath(linkedPath)
-	switch {
+	switch isRegular := first.source.info.Mode().IsRegular(); {
 	case !isReplicable(first.source.info):
 		return nil
-	case file.existingPath != "":
+	case isRegular && file.existingPath != "":
 		err = c.replaceAttributes(ctx, first.source, linked)
-	case first.source.info.Mode().IsRegular():
+	case isRegular:
 		err = c.copyVerified(ctx, first.source, first.target)
-	default:
+	case file.existingPath == "":
 		err = c.copyFile(ctx, first.source, entry{Location: linked})
 	}
 	for _, name := range file.names {

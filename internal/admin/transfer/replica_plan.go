@@ -277,9 +277,14 @@ func (p *ReplicaPlan) groupFiles() {
 			file = &replicaFile{}
 			fileByID[node.change.FileID], p.files = file, append(p.files, file)
 		}
+		isKept := p.keepsContent
+		if !node.source.info.Mode().IsRegular() {
+			// A special file is created again, unless an unchanged name shows that its attributes are current too.
+			isKept = p.isUnchanged
+		}
 		if file.names = append(file.names, node); node.hasContent {
 			file.existingPath = node.path
-		} else if index := slices.IndexFunc(node.change.EqualPaths, p.keepsContent); index >= 0 && file.existingPath == "" {
+		} else if index := slices.IndexFunc(node.change.EqualPaths, isKept); index >= 0 && file.existingPath == "" {
 			file.existingPath = node.change.EqualPaths[index]
 		}
 		for kept := p.nodeByPath[file.existingPath]; kept != nil; kept = kept.parent {
@@ -288,9 +293,11 @@ func (p *ReplicaPlan) groupFiles() {
 	}
 }
 
+func (p *ReplicaPlan) isUnchanged(filePath string) bool { return p.ChangeByPath[filePath] == nil }
+
 // keepsContent reports whether the file that a state has at filePath is in the destination, and can stay until the copies have ended.
 func (p *ReplicaPlan) keepsContent(filePath string) bool {
-	if p.ChangeByPath[filePath] == nil {
+	if p.isUnchanged(filePath) {
 		return true
 	}
 	node := p.nodeByPath[filePath]

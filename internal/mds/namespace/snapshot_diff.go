@@ -18,7 +18,7 @@ type Difference struct {
 	Path string
 	// Old and New have live IDs. The ID is 0 if that snapshot lacks Path.
 	Old, New Inode
-	// OldPaths has the names of the regular file New in the old snapshot, if it had the same content there.
+	// OldPaths has the names of New in the old snapshot, if it is a regular file that had the same content there, or a special file with several links.
 	OldPaths []string
 	// HasOnlyNewTimes means that Old and New are one directory, of which only the entries and the times differ.
 	HasOnlyNewTimes bool
@@ -196,6 +196,11 @@ func (d *differ) reportDifference(difference *Difference) (err error) {
 	}
 	if isEqual {
 		return nil
+	}
+	if after.Type != TypeRegular && after.Type != TypeDirectory && after.LinkCount > 1 && d.Old != 0 {
+		if difference.OldPaths, err = d.readers[0].listPaths(after.ID); err != nil {
+			return err
+		}
 	}
 	if after.Type == TypeDirectory && before.ID == after.ID && before.hasSamePermissions(after) {
 		oldRecords, oldErr := d.readers[0].readAttachedRecords(after.ID)

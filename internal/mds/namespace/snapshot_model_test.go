@@ -171,7 +171,9 @@ func (m *snapshotModel) checkDiff(before, after modelSnapshot) {
 			require.Equal(m.t, after.inodeByPath[difference.Path].ID, difference.New.ID)
 			var oldPaths []string
 			for path, inode := range before.inodeByPath {
-				if inode.ID == difference.New.ID && inode.Type == TypeRegular && before.imageByPath[path].Content == after.imageByPath[difference.Path].Content {
+				hasSameContent := inode.Type == TypeRegular && before.imageByPath[path].Content == after.imageByPath[difference.Path].Content
+				isLinkedSpecialFile := inode.Type != TypeRegular && inode.Type != TypeDirectory && difference.New.LinkCount > 1
+				if inode.ID == difference.New.ID && (hasSameContent || isLinkedSpecialFile) {
 					oldPaths = append(oldPaths, path)
 				}
 			}
