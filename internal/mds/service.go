@@ -147,6 +147,10 @@ func (s *service) run() {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() {
+		// Three members begin a cluster only together. A single one may have lost its disk, which only a data server reveals.
+		if len(s.config.getMembership().Members) == 1 {
+			s.registry.AwaitFirstAdmission(s.ctx)
+		}
 		// Until then no client is answered, and no lease or grace period runs out.
 		if s.registry.AwaitConfirmation(s.ctx); s.ctx.Err() == nil {
 			close(s.confirmed)
@@ -190,7 +194,7 @@ func (s *service) awaitConfirmation() bool {
 		return true
 	case <-s.ctx.Done():
 	case <-time.After(proxy.LeaderTimeout):
-		s.config.Logger.Warn("no client is served until enough data servers are reachable to confirm the metadata; declare a lost one dead")
+		s.config.Logger.Warn("no client is served until enough data servers are reachable to confirm the metadata; start them, or declare a lost one dead")
 	}
 	return false
 }

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -170,4 +171,18 @@ func TestSingleMemberServesAndRestartsWhileOthersHaveNotCaughtUp(t *testing.T) {
 	c.waitForAllMembers()
 	c.requireContent("/alone", []byte("alone"))
 	stop()
+}
+
+// The first member of a cluster that has grown is in the same state if it has its former settings and reaches no other node.
+func TestEmptySingleMemberServesNoClientBeforeItReachesADataServer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c.writeFile("/file", 0, []byte("saved"))
+	c.destroyMetadata()
+	require.NoError(t, errors.Join(c.KillNode("ds0"), c.KillNode("ds1"), c.StartNode("mds0")))
+	c.waitForStatus("metadata without data servers", func(status admin.Status) bool { return !status.IsUnconfirmed && len(status.DataServers) == 0 })
+	output, err := c.RunCommand("stat", "--connect-timeout=2s", "/file")
+	require.Error(t, err)
+	require.NotContains(t, fmt.Sprint(output, err), "no such file")
+	c.runCommand("export", "add", "192.0.2.0/24")
 }

@@ -256,7 +256,18 @@ func (r *Registry) AwaitFirstContact(ctx context.Context) {
 // AwaitConfirmation returns once the metadata is confirmed and a data server is up, or
 // ctx has ended. A cluster that has never had a data server needs none.
 func (r *Registry) AwaitConfirmation(ctx context.Context) {
-	for changed := r.Changed(); !r.IsConfirmed() || len(r.listAdmittedDomains()) > 0 && !r.hasServerInState(recovery.ServerUp); changed = r.Changed() {
+	r.waitUntil(ctx, func() bool {
+		return r.IsConfirmed() && (len(r.listAdmittedDomains()) == 0 || r.hasServerInState(recovery.ServerUp))
+	})
+}
+
+// AwaitFirstAdmission returns once the metadata has ever admitted a data server, or ctx has ended.
+func (r *Registry) AwaitFirstAdmission(ctx context.Context) {
+	r.waitUntil(ctx, func() bool { return len(r.listAdmittedDomains()) > 0 })
+}
+
+func (r *Registry) waitUntil(ctx context.Context, isDone func() bool) {
+	for changed := r.Changed(); !isDone(); changed = r.Changed() {
 		select {
 		case <-changed:
 		case <-ctx.Done():
