@@ -32,11 +32,12 @@ An independent test emptied the first member of a cluster that had grown.
 | Its settings | Result | Fix |
 |---|---|---|
 | Still those of a single member | It served a new, empty cluster beside the real leader. Only a data server's announcement stops empty metadata, and a probed server sends none. | The leader sends one to each member without a Raft link. A Raft port for single members would also reveal it, but each local cluster would need one. |
+| The same, without a route to the leader or a data server | It looked like a new cluster, so new clients got `ENOENT`, and their `mkdir` succeeded. | A single member serves no client before it has admitted its first data server. Such a cluster could store no byte anyway, and the operator's commands still work. A marker outside the directory would be lost with the host. |
 | Those of three, beside a peer with a disk from before the votes | It adopted that peer's members, led as the sole voter with an empty log, and the cluster counted as diverged although the third member was current. | Only a single member becomes the sole voter. |
 
 ## What is missing
 
-- An empty first member with its former settings that reaches neither the leader nor a data server cannot be told from a new cluster.
+- An empty first member with its former settings is a new cluster if the only data server that it reaches is empty too.
 - Three members cannot become one, except by a backup and restore.
 - Between a removal and the catch-up of the new member, both others are needed.
 - A removed member that was down is not told. If it starts again, it waits, and no member uses its messages.
