@@ -17,6 +17,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -43,7 +44,7 @@ func TestEarlierVersionsOpenWhole(t *testing.T) {
 
 func resumeArchive(t *testing.T, archivePath string) *harness.Cluster {
 	t.Helper()
-	directory := createCluster(t)
+	directory := createCluster(t, localcluster.Config{})
 	extractArchive(t, archivePath, directory)
 	return harness.Resume(t, directory)
 }
@@ -58,6 +59,12 @@ func checkDisks(t *testing.T, cluster *harness.Cluster) {
 }
 
 func checkBackup(t *testing.T, cluster *harness.Cluster) {
+	restoreBackup(t, cluster)
+	requireWholeTree(t, cluster, newRootClient(cluster, "reader"))
+}
+
+func restoreBackup(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
 	member := getMetadataServer(cluster)
 	require.NoError(t, cluster.KillNode(member.Name))
 	require.NoError(t, os.RemoveAll(member.Directory))
@@ -66,7 +73,6 @@ func checkBackup(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, cluster.StartNode(member.Name))
 	require.NoError(t, cluster.WaitUntilReady(harness.NewContext(t)))
 	cluster.WaitUntilVerified()
-	requireWholeTree(t, cluster, newRootClient(cluster, "reader"))
 }
 
 func requireWholeTree(t *testing.T, cluster *harness.Cluster, files *client.Client) {

@@ -3,9 +3,13 @@
 // holds the key, the server directories and a metadata backup of one killed
 // cluster. The key protects nothing else.
 //
-// To write an archive with this version:
+// The archives in testdata/features hold what the third release lacks: hybrid
+// stores, a snapshot, a clone, ACLs, an audit log, an export rule and certificates.
 //
-//	go test ./test/compatibility -write-fixture testdata/vN.tar.gz
+// To write the archives of this version:
 //
-// Never replace the archive of a released version. Add one for each new format.
+//	go test ./test/compatibility -write-fixture testdata/vN.tar.gz -write-feature-fixture testdata/features/vN.tar.gz
+//
+// The first three releases wrote v1, v3 and v7. Never replace the archive of a
+// released version. Add one for each new format.
 package compatibility

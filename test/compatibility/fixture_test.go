@@ -72,9 +72,9 @@ var (
 
 // createCluster returns the directory of a new, stopped cluster. Its timeouts
 // keep open intents and pending repairs unchanged until a client is evicted.
-func createCluster(t *testing.T) string {
+func createCluster(t *testing.T, config localcluster.Config) string {
 	t.Helper()
-	config := localcluster.Config{DataServerCount: 3, GracePeriod: time.Hour, RecallTimeout: time.Hour}
+	config.DataServerCount, config.GracePeriod, config.RecallTimeout = 3, time.Hour, time.Hour
 	cluster, err := localcluster.Create(t.TempDir(), config, localcluster.Options{})
 	require.NoError(t, err)
 	cluster.Close()
@@ -89,7 +89,7 @@ func newRootClient(cluster *harness.Cluster, name string) *client.Client {
 // that only the logs of the killed servers hold, and a backup of both.
 func writeFixture(t *testing.T, archivePath string) {
 	t.Helper()
-	directory := createCluster(t)
+	directory := createCluster(t, localcluster.Config{})
 	setPortBlock(t, directory, fixturePortBlock)
 	cluster := harness.Resume(t, directory)
 	writeTrash(t, cluster)
@@ -98,6 +98,12 @@ func writeFixture(t *testing.T, archivePath string) {
 	require.NoError(t, cluster.Stop())
 	require.NoError(t, cluster.Start(harness.NewContext(t)))
 	writeOpenFiles(t, cluster)
+	archiveCluster(t, cluster, archivePath)
+}
+
+// archiveCluster takes a backup, kills the cluster, and writes both to archivePath.
+func archiveCluster(t *testing.T, cluster *harness.Cluster, archivePath string) {
+	t.Helper()
 	stagingDirectory := t.TempDir()
 	output, err := cluster.RunCommand("backup", filepath.Join(stagingDirectory, backupName))
 	require.NoError(t, err, output)
