@@ -100,3 +100,28 @@ func TestBackupOfDirectoryNeedsStoppedMemberAndHasItsLastEntry(t *testing.T) {
 	_, leader = openLeader(restoredPath)
 	requireValue(t, leader, "a", "1")
 }
+
+// Two restarted members without witnesses never have a leader, and their link carries no further summary.
+func TestLeaderlessMemberFindsConflictThatItAppliesAfterTheSummary(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.startWithWitnesses()
+	c.crashMembers(testMemberIDs...)
+	c.witnesses.setDown(1, 2, 3)
+	c.startMembers(2)
+	waitUntil(t, "member 2 has applied an entry", func() bool { return c.members[2].store.applier.applied.getValue().id.Index > 0 })
+	c.startMembers(1)
+	member, hasSummary := c.members[1].store.node, make(chan bool, 1)
+	waitUntil(t, "member 1 has compared the summary of member 2", func() bool {
+		member.postEvent(func() { hasSummary <- member.peersByID[2].senderIncarnation != 0 })
+		return <-hasSummary
+	})
+	require.NotContains(t, c.members[1].store.GetStatus().WaitReason, "different metadata")
+
+	// This record describes a later term that has started without the entries of member 2.
+	member.postEvent(func() {
+		terms := []TermRecord{{Term: member.peersByID[2].received.Applied.Term + 1}}
+		member.config.LoadTerms = func(PrefixScan) ([]TermRecord, error) { return terms, nil }
+	})
+	c.waitUntilBlocked("have committed different metadata", 1)
+	c.waitUntilBlocked("have committed different metadata", 2)
+}
