@@ -97,7 +97,7 @@ func TestPollingForALockEndsTheMark(t *testing.T) {
 	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
 		const maxAttemptCount, attemptInterval = 100, 500 * time.Millisecond
 		// Only the lock attempts can then write the pages.
-		g.writeFile(t, "/proc/sys/vm/dirty_writeback_centisecs", []byte("0"))
+		g.suspendWriteBack(t)
 		m := g.mountWithoutOptions(t, clustertest.Options{})
 		content, _ := interruptFlush(m, guestFile.Close, m.cluster.KillNode)
 		countMarks := func() int {
@@ -121,7 +121,7 @@ func TestPollingForALockEndsTheMark(t *testing.T) {
 
 func TestStatusNamesFileWhoseHostDiedBeforeItsWriteBack(t *testing.T) {
 	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
-		g.writeFile(t, "/proc/sys/vm/dirty_writeback_centisecs", []byte("0"))
+		g.suspendWriteBack(t)
 		m := g.mountWithoutOptions(t, shortLeaseOptions)
 		interruptFlush(m, guestFile.Close, m.cluster.KillNode)
 		g.kill()
@@ -160,6 +160,11 @@ func TestCopyWithoutSpaceFailsOrIsComplete(t *testing.T) {
 			}
 		})
 	})
+}
+
+// suspendWriteBack keeps pages dirty for an hour. An interval of 0 would wake the flusher as soon as a page is dirty.
+func (g *guest) suspendWriteBack(t *testing.T) {
+	g.writeFile(t, "/proc/sys/vm/dirty_writeback_centisecs", []byte("360000"))
 }
 
 func skipNodeAction(string) error { return nil }

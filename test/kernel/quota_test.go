@@ -32,7 +32,7 @@ func TestQuotaErrorsReachApplications(t *testing.T) {
 // Without periodic writeback, a writer that calls only fdatasync sends no LAYOUTCOMMIT.
 func TestQuotaStopsWriterThatNeverCommits(t *testing.T) {
 	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
-		g.writeFile(t, "/proc/sys/vm/dirty_writeback_centisecs", []byte("0"))
+		g.suspendWriteBack(t)
 		m := g.mountNewCluster(t, clustertest.Options{})
 		_, err := m.cluster.RunCommand("quota", "set", "/", "--bytes", "1MiB")
 		require.NoError(t, err)
