@@ -84,7 +84,7 @@ func hasConfirmationQuorum(votes []confirmationVote, witnesses quorum.Set) bool 
 			contactedNames[vote.contact.name] = true
 		}
 	}
-	required, missing, isOptionalMissing := domainSet{}, domainSet{}, false
+	required, missing, isOptionalMissing, hasRequiredRole := domainSet{}, domainSet{}, false, false
 	for _, vote := range votes {
 		record, hasAnswered := &vote.record, vote.contact != nil
 		wasTried := hasAnswered || !vote.isConnecting || !witnesses.IsProvisional() && witnesses.Contains(uint64(record.Store))
@@ -94,13 +94,14 @@ func hasConfirmationQuorum(votes []confirmationVote, witnesses quorum.Set) bool 
 		isOptionalMissing = isOptionalMissing || record.Role == roleOptional && record.isExpectedBack() && !contactedNames[record.Name]
 		canConfirm := hasAnswered && !vote.contact.hasOldDisk || !contactedNames[record.Name]
 		if record.mustConfirm() && canConfirm {
+			hasRequiredRole = hasRequiredRole || record.Role == roleRequired
 			if required[record.FailureDomain] = true; !hasAnswered {
 				missing[record.FailureDomain] = true
 			}
 		}
 	}
-	if !witnesses.IsProvisional() || len(required) == 0 {
-		return !witnesses.IsProvisional() || !isOptionalMissing // With all in maintenance, any one could take a change.
+	if !witnesses.IsProvisional() || isOptionalMissing && !hasRequiredRole {
+		return !witnesses.IsProvisional() // With all in maintenance, or entering or leaving it, any one could take a change.
 	}
 	return len(missing) == 0 || len(missing) == 1 && len(required) > 1
 }

@@ -57,10 +57,12 @@ func TestMetadataWithoutWitnessesNeedsAllButOneDomain(t *testing.T) {
 
 	for states, expected := range map[string]bool{
 		"mmRR": true, "MmRr": false, "MMrr": false, "MMr": false, "mmR": true, "MMM": true, "MMm": false, "MmMm": false, "MMmm": false,
-		"MMMj": false, "MMOm": false, "VMMM": true, "vMMM": false, "VvMM": false,
+		"MMRr": false, "MMMm": false, "MMMj": false, "MMOm": false, "VMMM": true, "vMMM": false, "VvMM": false,
+		"VmMM": false, "VMVm": false, "VmMm": false, "VMm": false, "VOMm": false,
 	} {
 		require.Equal(t, expected, isConfirmed(makeVotes(states, "aabb")), states)
 	}
+	require.False(t, isConfirmed(makeVotes("VMmMM", "aaabb")), "a leaving server beside two pairs")
 
 	untried := makeVotes("RRr", "abc")
 	untried[2].isConnecting = true
