@@ -314,7 +314,9 @@ func startDamagedServer(t *testing.T, access filehandle.Access, data []byte, dam
 	s.writeRange(s.signHandle(access, 1), 0, data)
 	s = s.corruptStoredBytes(data[damagedBlockIndex*blockSize:][:32])
 	require.Eventually(t, func() bool { return slices.Contains(s.sendProbe().Damaged, s.object) }, testTimeout, pollInterval)
-	_, err := s.sendRead(s.signHandle(filehandle.AccessRead, 1), uint64(damagedBlockIndex*blockSize), blockSize)
+	// A READ has a maximum size, so it starts at the mebibyte of the damage.
+	offset := damagedBlockIndex * blockSize / mebibyte * mebibyte
+	_, err := s.sendRead(s.signHandle(filehandle.AccessRead, 1), uint64(offset), uint32(min(len(data)-offset, mebibyte)))
 	require.ErrorIs(t, err, nfs3.ErrIO)
 	return s
 }

@@ -37,6 +37,14 @@ func TestFormerPartialMirrorWithIdenticalObjectIsSource(t *testing.T) {
 	}
 }
 
+// An unfinished copy can have more blocks than a complete mirror.
+func TestFormerPartialMirrorsWithoutPrefixAreNotRankedByDataBlockCount(t *testing.T) {
+	file := newBackupFile(newWrittenObject(1, 200, 4), newWrittenObject(2, 300, 5))
+	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeLost, backupLength, restoreEpoch)
+	file = newBackupFile(newWrittenObject(1, 200, 5), newWrittenObject(2, 300, 4))
+	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeLost, backupLength, restoreEpoch)
+}
+
 func TestPrefixesDecideBetweenObjects(t *testing.T) {
 	withPrefix := func(found foundObject, prefix object.CurrentPrefix) foundObject {
 		found.prefix = prefix

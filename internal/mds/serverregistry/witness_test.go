@@ -50,6 +50,20 @@ func TestChangeIsAcknowledgedOnlyWithWitnessesInTwoDomains(t *testing.T) {
 	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
 }
 
+// A prefix of the log does not name the new server, and the failing one alone confirms that prefix.
+func TestNewDomainReplacesNoWitnessThatLacksItsEntry(t *testing.T) {
+	registry, fakes := startWitnesses(t, "b")
+	fakes[1].isDiskFailing.Store(true)
+	announceFakeDataServer(t, registry, 3, "c")
+	requireRefusal(t, registry, "joining server")
+
+	fakes[1].isDiskFailing.Store(false)
+	waitForWitnessCount(t, registry, 3)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+	fakes[1].isDiskFailing.Store(true)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+}
+
 func TestMinorityOfHungWitnessesBlocksNoChange(t *testing.T) {
 	registry, fakes := startWitnesses(t, "b", "c", "d", "e")
 	for _, fake := range fakes[:2] {
@@ -71,6 +85,13 @@ func TestServerInMaintenanceStopsBeingAWitnessOnlyOnceItKnows(t *testing.T) {
 	fakes[1].isDiskFailing.Store(false)
 	waitForWitnessCount(t, registry, 1)
 	fakes[1].isDiskFailing.Store(true)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+
+	require.NoError(t, registry.SetPolicy("ds1", PolicyMaintenance))
+	waitUntilWitnessesAreSelected(t, registry)
+	fakes[0].isDiskFailing.Store(true)
+	requireRefusal(t, registry, "no server stores the change")
+	fakes[1].isDiskFailing.Store(false)
 	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
 }
 
