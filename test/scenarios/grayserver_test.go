@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,7 +64,16 @@ func TestServerWithSlowLinkIsAvoidedUntilItRecovers(t *testing.T) {
 			mirrorCount++
 		}
 	}
-	c.waitForHealthText("data server ds0 has a slow link")
+	// One noisy sample or one late probe ends the sampling, and only further traffic resumes it.
+	const trafficInterval = 5 * time.Second
+	trafficTime := time.Now()
+	harness.WaitUntil(t, "ds0 has a slow link", func() bool {
+		if time.Since(trafficTime) > trafficInterval {
+			c.saveFiles(generateFiles(fmt.Sprint("traffic", trafficTime.UnixNano()), 3, 4, 4*mebibyte))
+			trafficTime = time.Now()
+		}
+		return strings.Contains(c.GetStatus().Health.String(), "data server ds0 has a slow link")
+	})
 	c.WaitUntilVerified()
 	c.requireAvoided("ds0", existing)
 	listener.bytesPerSecond.Store(0)

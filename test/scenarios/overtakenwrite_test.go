@@ -43,8 +43,8 @@ func TestFollowerReadsNoHoleOfAnOvertakenRelayedWrite(t *testing.T) {
 			}
 
 			reader := c.NewScriptedClient("reader").OpenFile("output")
-			writeByte("output", 2)
 			startTime := time.Now()
+			writeByte("output", 2)
 			var commit errgroup.Group
 			commit.Go(func() error { return sendOperation("output", &nfs4.CommitArgs{}, new(nfs4.CommitResult)) })
 			for offset, previousWriteTime := uint64(3), startTime; time.Since(startTime) < 3*holeTimeout/2; offset++ {

@@ -288,7 +288,11 @@ func TestFailoverWithoutMostWitnessesEndsWhenOneReturns(t *testing.T) {
 	c := startCluster(t, clustertest.Options{MDSMemberCount: 3, DataServerCount: 5})
 	status, err := c.Admin().WaitUntilSafe(c.newContext())
 	require.NoError(t, err)
-	c.applyToNodes(c.KillNode, "ds2", "ds3", "ds4", status.GetLeaderName())
+	// A running leader would replace the witnesses between two slow kills.
+	followers := []string{fmt.Sprint("mds", status.LeaderID%3), fmt.Sprint("mds", (status.LeaderID+1)%3)}
+	c.applyToNodes(c.PauseNode, followers...)
+	c.applyToNodes(c.KillNode, status.GetLeaderName(), "ds2", "ds3", "ds4")
+	c.applyToNodes(c.ResumeNode, followers...)
 	c.waitUntilElectionIsBlocked()
 	c.applyToNodes(c.StartNode, "ds4")
 	c.saveFiles(contentByPath{"/file": generateData(1, 100)})
