@@ -121,6 +121,28 @@ func TestLostWitnessesEndWaitsOnlyWithTheSurvivors(t *testing.T) {
 	}
 }
 
+func TestRetiredSetHasNoReadQuorumWithoutItsEntryOrADeadWitness(t *testing.T) {
+	makeSubset := func(mask uint) Subset { return func(id uint64) bool { return mask>>(id-1)&1 == 1 } }
+	for _, candidates := range []string{"a b", "a1 a2 b", "a1 a2 b1 b2", "a1 a2 b1* b2*", "a1 a2 a3 b1 b2", "a b c", "a1 a2 b1 b2 c", "a b c d", "a b c d e"} {
+		set, retirementCount := SelectWitnesses(Set{}, parseCandidates(candidates), 0), 0
+		for deadMask := range uint(1) << len(set.Witnesses) {
+			lossByID := map[uint64]Loss{}
+			for _, member := range set.Witnesses {
+				if makeSubset(deadMask)(member.ID) {
+					lossByID[member.ID] = DeclaredDead
+				}
+			}
+			for holderMask := range uint(1) << len(set.Witnesses) {
+				if others := makeSubset(^(deadMask | holderMask)); set.CanRetire(Set{}, makeSubset(holderMask), lossByID) {
+					retirementCount++
+					require.False(t, set.IsReadQuorum(others) || set.IsMajority(others), "%s, dead %b, holders %b", candidates, deadMask, holderMask)
+				}
+			}
+		}
+		require.Positive(t, retirementCount, candidates)
+	}
+}
+
 func matchAnyPosition(witness.Position) bool { return true }
 
 func TestTwoUpgradedMembersStartUnlessOneWasExcludedWithoutBound(t *testing.T) {
