@@ -2,7 +2,6 @@ package operations
 
 import (
 	"fmt"
-	"net"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -88,13 +87,6 @@ func TestStatusNamesMemberThatOthersWaitFor(t *testing.T) {
 	require.Regexp(t, `(?s)\[ds0, ds1\] do not answer; start them, or the third member.*unreachable, name mds2`, c.runCommand("status", "--connect-timeout", "1m"))
 }
 
-func reserveAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 // startMember runs members[index] as an operator does, and returns the function that kills it.
 func (c *testCluster) startMember(members []localcluster.Node, index int) (kill func()) {
 	own := members[index]
@@ -128,9 +120,7 @@ func TestMemberCanBeReplacedAtNewAddress(t *testing.T) {
 	c.waitForAllMembers()
 	c.destroyNode("mds2")
 	members := c.NodesOfKind(localcluster.KindMDS)
-	members[2] = localcluster.Node{
-		Directory: t.TempDir(), NFSAddress: reserveAddress(t), AdminAddress: reserveAddress(t), RaftAddress: reserveAddress(t),
-	}
+	members[2] = reserveMembers(t)[2]
 
 	c.startMember(members, 2)
 	var killMember func()
