@@ -253,3 +253,26 @@ An independent review found it as strict.
 
 Other reviews found two tests weaker than their first forms. `client/nested-shared-locks-stall-behind-writer` allows 120 s instead of 45, and
 still fails without its fix. The marker of `linux/concurrent-writers-exceed-quota` accepts any excess.
+
+## Changes since ca1c134a
+
+A reviewer who wrote none of them read every removed line of the tests, and ran the doubtful cases again in their old form.
+
+| Test | Verdict | State |
+|---|---|---|
+| `TestOnlyEnoughLogWitnessesConfirmMetadata` lost eight rows. | Six hid a defect: while no server had the full role, the first start after an upgrade did not await those in maintenance. | Fixed and restored. The other two now wait for a missing server, where ca1c134a served. |
+| A joining third domain, both domains in maintenance, a READ across a damaged block | **Narrower**, although all still held | Restored |
+| `TestEveryQuorumIntersectsEveryConfirmation` | Its successor, the simulation in `quorum`, declares no server dead. | An exhaustive test of one retirement covers that, but no random series of deaths. |
+| `TestTwoMembersKeepCommittingWhileTheWitnessesFailInTurn`, `TestFailoverNeedsNoConfirmationByMostDataServers` | **Weaker**: two members need half of the witnesses. | [No safe rule keeps them](absent-member.md). |
+| `TestLinuxFlushNeedsTheMDSOrTwoWitnesses`, and the kernel tests and scripts that flushed without the MDS | **Weaker**: such a flush now waits. | The changelog states it. |
+| Scripts that depend on the access mode, two cases of `TestOtherHostReadsWhatCloseHasWritten`, the checker's direct hosts, the pipeline | **Narrower**: none uses `O_WRONLY` under a layout without `sync`. | `linux-sync` excludes that, and relayed hosts run the old form. |
+| `TestFormerPartialMirrorsAreRankedByDataBlockCount` | The ranking was a guess. Two differing former partial mirrors that ca1c134a wrote now restore as `lost`. | A test requires that. |
+| Three scripts with an MDS of 573aadc or 035220a | Their guards were deleted with the support of those programs. | Not restored |
+| `operator/update-changes-snapshot-mode` | **Narrower**: its ACL no longer fails to copy. | Unchanged |
+| `client/untraced-overwrite-is-misplaced` accepts `EINTR` after `O_TRUNC`. | Weaker than its first form | A listed limit |
+| `TestSizeRefreshDelaysOnlyFilesThatAnExitCanLeaveDirty` | One delay was added, and a guard replaced another. | `TestRewriteWaitsForKilledLinuxWrite` covers the guard. |
+| Three kernel tests and seven scripts set the write-back interval to 0. | Wrong: the flusher could then write the pages that they needed dirty. | They set an hour. |
+
+To find tests that depend on timing, the test process was stopped for 1.3 s at random times. Of the new scenarios, operations and FUSE tests, only
+`TestServerWithSlowLinkIsAvoidedUntilItRecovers` failed: its traffic caused one sample of the link, and one late probe discarded it.
+With a stop every 15 s it failed 2 of 4 runs, and 0 of 4 once it kept writing.
