@@ -239,6 +239,8 @@ func TestUnavailableFileIsRepairedWhenSkippedServerReturns(t *testing.T) {
 
 	outcomes := c.restoreMetadata("--skip-server", servers[0], "--skip-server", servers[1], backup)
 	require.Equal(t, map[string]string{"/file": "unavailable"}, outcomes)
+	// This is an open issue: the listing has the size in the backup.
+	require.EqualValues(t, len("old"), runJSONCommand[[]struct{ Size int }](c, "ls", "/")[0].Size)
 	require.NoError(t, c.Start(harness.NewContext(t)))
 	c.waitForDeletions()
 	c.requireContent("/file", []byte("old and new"))

@@ -138,3 +138,31 @@ func TestUnsavedOverwriteFailsAfterSecondCutOffWriter(t *testing.T) {
 	require.ErrorIs(t, writer.Close(), client.ErrDataLost)
 	require.Equal(t, "CD..", readLogFile(t, c))
 }
+
+// This is an open issue: an open with O_CREATE takes a write grant, whose revocation counts as a write although none has followed.
+func TestUnsavedOverwriteFailsAfterOpenerLosesItsLease(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		flag          int
+		expectedError error
+	}{"plain open": {os.O_RDWR, nil}, "open with O_CREATE": {os.O_RDWR | os.O_CREATE, client.ErrDataLost}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, clustertest.Options{DataServerCount: 2})
+			cutOff := func(w *logWriter, clientName string) {
+				w.Block(c.MDSAddresses()...)
+				require.NoError(t, c.Admin().EvictClient(c.newContext(), clientName))
+				c.WaitUntilVerified()
+			}
+			writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+			writer.saveString("....")
+			cutOff(writer, "writer")
+			_, err := writer.WriteAt([]byte("A"), 3)
+			require.NoError(t, err)
+			opener := newLogWriter(t, c, "opener", test.flag)
+			cutOff(opener, "opener")
+			defer opener.Restore(c.MDSAddresses()...)
+			writer.Restore(c.MDSAddresses()...)
+			require.ErrorIs(t, writer.Close(), test.expectedError)
+		})
+	}
+}
