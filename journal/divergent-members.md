@@ -34,6 +34,8 @@ Two kinds of evidence stay unused.
 - A client that has kept running has seen the change. It can return at any later time, so it cannot prevent the wrong answers of others. No reply carries a log position yet.
 - A member stores that an entry is committed with its next frame, or after 100 ms. If the others lack only entries from that last interval, these look like proposals that
   never committed, as after any crash of a leader, and its return discards them. A backup before its start has them.
+  Three remedies were judged by reading, and none was built. Storing the commit before each reply doubles the syncs. A copy of the member before each such discard
+  pins a whole database after an ordinary crash of a leader, and the entries alone are useless without it. A wait for all witnesses lets one lost host keep a member from returning.
 
 ## Tests
 

@@ -21,3 +21,20 @@ it also passed 6,000 schedules without the check of the earlier ranges. The proc
 
 **What remains.** The overwrites still fail if the second writer has an uncommitted write on a mirror, or after a third revocation, an MDS restart or the first writer's lease.
 `TestUnsavedOverwriteFailsAfterSecondCutOffWriter` now has such a write, and remains an expected failure.
+
+## An open without a write
+
+In an independent test of locks, a cut-off Go client once got `ErrDataLost` although no other client had locked its file. A script in which a FUSE host only
+opened the file did not reproduce that. The load's Go clients opened with `O_CREATE` before each attempt to lock, and such an open asks for a write layout in the same compound,
+as one with `O_WRONLY` does. The opener is then the second writer of the case above.
+
+One run of each case, with a lease of 4 s and a writer that stays cut off:
+
+| After the open | `O_RDWR` | `O_RDWR` and `O_CREATE` |
+|---|---|---|
+| Nothing, or only the writer's lease ends | Saved | Saved |
+| The opener is cut off until its lease ends, with or without MDS restarts | Saved | `ErrDataLost` |
+| The opener stays connected, and the MDS restarts before and after the grace period | Saved | `ErrDataLost` |
+
+The original run had all clients paused through two restarts, which fits, but its logs are gone. Not fixed: an open without that layout would cost each new file a round trip, and the MDS cannot
+tell an early LAYOUTGET from one for a write. `TestUnsavedOverwriteFailsAfterOpenerLosesItsLease` ends both leases by eviction, and has the plain open as its control.
