@@ -8,6 +8,9 @@
 // out the trigger, in the scripts that mention it. FUSE_KERNEL=6.1 or 6.12 moves the
 // FUSE mounts of a script's Python program into a guest with that kernel.
 //
+// A script's first comment may start with the rule that it checks: the quoted name of a promise
+// in docs/guarantees.md, a label from docs/test-map.md such as P1, or a page of the manual.
+//
 // A script in scripts/linux runs with LINUX_MODE=direct, in which its cluster declares linux-sync
 // and grants layouts, and with LINUX_MODE=relayed. One of these lines changes that:
 //
