@@ -80,7 +80,13 @@ func (m *metadataServer) checkClone(record *recovery.Record, cloneByStore map[ob
 		}
 		for block := range m.state.size {
 			m.checkNotLate(cloned.blocks[block])
-			if actual, floor := m.getVersion(block, cloned.blocks[block]), m.getFloor(block); actual.isBefore(floor) {
+			// The clone's record follows every truncate of m.state in the log, so it never exists without them.
+			actual := version{epoch: m.state.truncateEpochs[block]}
+			floor := m.getFloorAfterTruncate(block, actual.epoch)
+			if id := cloned.blocks[block]; id != 0 {
+				actual = m.getVersion(block, id)
+			}
+			if actual.isBefore(floor) {
 				m.fail("no saved byte lost", "block %d of the clone on store %d has version %v, expected at least %v", block, mirror.Store, actual, floor)
 			}
 		}

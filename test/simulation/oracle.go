@@ -107,7 +107,12 @@ func (w *world) checkNotLate(id writeID) {
 
 // getFloor returns the oldest version that block may have.
 func (w *world) getFloor(block uint64) version {
-	if truncatedVersion := w.getVersion(block, 0); w.oracle.saved[block].isBefore(truncatedVersion) {
+	return w.getFloorAfterTruncate(block, w.log.durable.truncateEpochs[block])
+}
+
+// getFloorAfterTruncate is getFloor for a block whose latest truncate has truncateEpoch.
+func (w *world) getFloorAfterTruncate(block uint64, truncateEpoch object.Epoch) version {
+	if truncatedVersion := (version{epoch: truncateEpoch}); w.oracle.saved[block].isBefore(truncatedVersion) {
 		return truncatedVersion
 	}
 	return w.oracle.saved[block]

@@ -188,3 +188,9 @@ func TestReplaySeed(t *testing.T) {
 func TestRepairResumesAfterDamageIsOverwritten(t *testing.T) {
 	require.Nil(t, Run(Config{Seed: 80273124}, Coverage{}))
 }
+
+func TestCloneFollowsTruncateThatIsNotYetDurable(t *testing.T) {
+	for _, seed := range []uint64{97100846, 97101062, 97103874} {
+		require.Nil(t, Run(Config{Seed: seed, HasClones: true}, Coverage{}), "seed %d", seed)
+	}
+}
