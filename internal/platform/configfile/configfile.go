@@ -4,11 +4,13 @@
 package configfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -89,7 +91,11 @@ func parseSettings(content []byte) ([]setting, error) {
 	// Unlike the parser below, Unmarshal also refuses duplicate keys.
 	if err := toml.Unmarshal(content, &map[string]any{}); err != nil {
 		if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
-			line, _ := decodeError.Position()
+			line, column := decodeError.Position()
+			// The library names only the first byte of a character, such as a pasted no-break space or typographic quote.
+			if character := findCharacter(content, line, column); character >= utf8.RuneSelf && character != utf8.RuneError {
+				return nil, fmt.Errorf("%d: non-ASCII character %#U: %w", line, character, err)
+			}
 			return nil, fmt.Errorf("%d: %w", line, err)
 		}
 		return nil, fmt.Errorf(" %w", err)
@@ -116,6 +122,16 @@ func parseSettings(content []byte) ([]setting, error) {
 		settings = append(settings, setting{line: line, key: slices.Concat(tableNames, names), values: values})
 	}
 	return settings, parser.Error()
+}
+
+// findCharacter returns the character that starts at a line and a byte column, both from 1, or utf8.RuneError.
+func findCharacter(content []byte, line, column int) rune {
+	lines := bytes.Split(content, []byte("\n"))
+	if line > len(lines) || column > len(lines[line-1]) {
+		return utf8.RuneError
+	}
+	character, _ := utf8.DecodeRune(lines[line-1][column-1:])
+	return character
 }
 
 func flattenValue(value *unstable.Node) ([]string, error) {

@@ -77,6 +77,21 @@ func TestErrorNamesLineAndKey(t *testing.T) {
 	}
 }
 
+func TestErrorNamesPastedCharacter(t *testing.T) {
+	for content, expectedMessage := range map[string]string{
+		"[mds]\nmirrors =\u00a03":                ":2: non-ASCII character U+00A0",
+		"[mds]\r\n\u00a0mirrors = 3":             ":2: non-ASCII character U+00A0",
+		"[ds]\nname = \u201cds7\u201d":           ":2: non-ASCII character U+201C",
+		"address = [\"\u00e9:1\",\u200b\"b:2\"]": ":1: non-ASCII character U+200B",
+		"[ds]\nname = \"\u00e9\" x":              ":2: toml:",
+		"[ds]\nname = \"\xe9\"":                  ":2: toml:",
+		"[ds]\nname = [\n":                       ": toml:",
+	} {
+		_, err := runWithFile(t, content)
+		require.ErrorContains(t, err, expectedMessage, "%+q", content)
+	}
+}
+
 func TestFileFromWindowsEditorGivesSameValues(t *testing.T) {
 	expected, err := runWithFile(t, validContent)
 	require.NoError(t, err)
