@@ -13,5 +13,5 @@ Both scripts pass in 3 of 3 runs. `linux/namecache/history_test.go` covers the s
 
 **Cost:** the false `ESTALE` errors are back, as a known issue.
 
-**Elsewhere:** `judgeOpen` keeps its exemption for the repetitions of refused waiters, whose truncates `refuseTruncate` checks. Writes without
+**Elsewhere:** `evaluateOpen` keeps its exemption for the repetitions of refused waiters, whose truncates `refuseTruncate` checks. Writes without
 `O_TRUNC` still pass in it (`linux/concurrent-opens-let-former-name-write`).

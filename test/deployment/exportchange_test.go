@@ -80,9 +80,9 @@ func TestStoredExportRulesApplyOnEveryRouteAndAfterFailover(t *testing.T) {
 	addresses := append(slices.Clone(s.nfsAddresses), gatewayAddress)
 	administrator := s.connectAsRoot(trustedHost, s.nfsAddresses...)
 	require.NoError(t, administrator.Mkdir(s.newContext(), "/instrument", 0o777))
-	bystander, err := administrator.Create(s.newContext(), "/locked")
+	unaffectedFile, err := administrator.Create(s.newContext(), "/locked")
 	require.NoError(t, err)
-	require.NoError(t, bystander.TryLock(s.newContext(), client.Lock{Type: client.WriteLock}))
+	require.NoError(t, unaffectedFile.TryLock(s.newContext(), client.Lock{Type: client.WriteLock}))
 
 	for _, address := range addresses {
 		ctx, content := s.newContext(), []byte(address)
@@ -97,8 +97,8 @@ func TestStoredExportRulesApplyOnEveryRouteAndAfterFailover(t *testing.T) {
 		require.NoError(t, files.Close())
 		s.mustRunCommand("export", "remove", unlistedHost)
 	}
-	_, err = bystander.Write([]byte("content"))
-	require.NoError(t, errors.Join(err, bystander.Close()), "another host keeps its lock")
+	_, err = unaffectedFile.Write([]byte("content"))
+	require.NoError(t, errors.Join(err, unaffectedFile.Close()), "another host keeps its lock")
 
 	s.mustRunCommand("export", "add", unlistedHost)
 	s.mustRunCommand("export", "remove", "127.0.2.0/24")

@@ -118,19 +118,19 @@ func listServersExcept(excluded ...string) []string {
 // crashAfterAppend saves length bytes and kills every server. It returns a function that
 // takes those bytes from the survivor's disk.
 func (j *openJournal) crashAfterAppend(length int) (rollBackSurvivor func()) {
-	survivor, err := j.cluster.GetNode(j.survivingServer)
+	survivingNode, err := j.cluster.GetNode(j.survivingServer)
 	require.NoError(j.t, err)
-	imageDirectory := survivor.Directory + ".old"
+	imageDirectory := survivingNode.Directory + ".old"
 	// A running metadata server would take a slow copy for an outage, and put the saved data on a third server.
-	j.applyToNodes(j.cluster.PauseNode, "mds0", survivor.Name)
-	require.NoError(j.t, os.CopyFS(imageDirectory, os.DirFS(survivor.Directory)))
-	j.applyToNodes(j.cluster.ResumeNode, survivor.Name, "mds0")
+	j.applyToNodes(j.cluster.PauseNode, "mds0", survivingNode.Name)
+	require.NoError(j.t, os.CopyFS(imageDirectory, os.DirFS(survivingNode.Directory)))
+	j.applyToNodes(j.cluster.ResumeNode, survivingNode.Name, "mds0")
 	j.appendData(length)
 	j.killMetadataServer()
 	j.applyToNodes(j.cluster.KillNode, listServersExcept()...)
 	return func() {
-		require.NoError(j.t, os.RemoveAll(survivor.Directory))
-		require.NoError(j.t, os.Rename(imageDirectory, survivor.Directory))
+		require.NoError(j.t, os.RemoveAll(survivingNode.Directory))
+		require.NoError(j.t, os.Rename(imageDirectory, survivingNode.Directory))
 	}
 }
 

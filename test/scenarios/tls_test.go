@@ -79,9 +79,9 @@ func TestHostRevocationEndsAccessAtTheDataServers(t *testing.T) {
 			ctx, content, pool := c.newContext(), []byte("saved"), c.newHostPool(c.CertificatePath())
 			other := c.NewClient(client.Options{CertificateFile: c.addHost("other", filepath.Join(t.TempDir(), "other.pem"))})
 			require.NoError(t, other.WriteFile(ctx, "/read", content, 0o644))
-			bystander, err := other.Create(ctx, "/locked")
+			unaffectedFile, err := other.Create(ctx, "/locked")
 			require.NoError(t, err)
-			require.NoError(t, bystander.TryLock(ctx, client.Lock{Type: client.WriteLock}))
+			require.NoError(t, unaffectedFile.TryLock(ctx, client.Lock{Type: client.WriteLock}))
 			require.NoError(t, c.client.Close())
 			revoked := c.NewScriptedClient("revoked")
 			read, written := revoked.OpenFile("read"), revoked.OpenFile("written")
@@ -117,8 +117,8 @@ func TestHostRevocationEndsAccessAtTheDataServers(t *testing.T) {
 			}
 			_, err = client.Dial(ctx, c.MDSAddresses(), client.Options{CertificateFile: c.CertificatePath()})
 			require.ErrorIs(t, err, client.ErrNotAdmitted)
-			_, err = bystander.Write(content)
-			require.NoError(t, errors.Join(err, bystander.Close()), "another host keeps its lock")
+			_, err = unaffectedFile.Write(content)
+			require.NoError(t, errors.Join(err, unaffectedFile.Close()), "another host keeps its lock")
 		})
 	}
 }

@@ -87,7 +87,7 @@ func (t *Table) RevokeRefusedClients(revoker Revoker) int {
 		}
 	}
 	if revokedCount += revoker.RevokeHosts(isRefused); revokedCount > 0 {
-		// A request that was executing when its connection ended may have got a later handle.
+		// A request that was executing when its connection ended may have received a later handle.
 		revoker.ExpireReadHandles()
 		time.Sleep(coherence.LeaseDuration)
 	}

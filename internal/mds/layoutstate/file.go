@@ -49,7 +49,7 @@ type PendingWrite struct{ Offset, EndOffset uint64 }
 
 // QuotaState concerns the size limits of a file's writers.
 type QuotaState struct {
-	// ReservationCount counts the size limits that mirrors have got.
+	// ReservationCount counts the size limits that mirrors have received.
 	ReservationCount uint32
 	// RevokedReservations holds the size limits that revoked writers may still use.
 	RevokedReservations map[clientstate.Key]RevokedReservation

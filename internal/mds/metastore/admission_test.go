@@ -41,10 +41,10 @@ func TestFloorFollowsALostSuffixButNotNewEntries(t *testing.T) {
 }
 
 func TestFloorOfFailedPeerIsDropped(t *testing.T) {
-	survivor := memberReport{Last: entryID{2, 8}}
-	a, _ := joinWithReports(t, memberState{}, memberReport{Last: entryID{2, 10}}, survivor)
+	intactReport := memberReport{Last: entryID{2, 8}}
+	a, _ := joinWithReports(t, memberState{}, memberReport{Last: entryID{2, 10}}, intactReport)
 	require.False(t, a.updateCaughtUp(entryID{2, 8}))
-	a.replaceFloors(map[uint64]memberReport{3: survivor})
+	a.replaceFloors(map[uint64]memberReport{3: intactReport})
 	require.False(t, a.allowsVote(true, entryID{2, 7}))
 	require.True(t, a.updateCaughtUp(entryID{2, 8}))
 }

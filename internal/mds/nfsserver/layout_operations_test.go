@@ -101,7 +101,7 @@ func TestRecallUsesTheReboundConnection(t *testing.T) {
 
 func TestWriteUnderLayoutClearsSetIDBits(t *testing.T) {
 	server := newTestServer(t)
-	owner, stranger := server.connectUser("owner", 1000), server.connectUser("stranger", 1001)
+	owner, otherUser := server.connectUser("owner", 1000), server.connectUser("stranger", 1001)
 	directory := server.createInode(namespace.RootID, "directory", namespace.TypeDirectory, 0o777)
 	var handle nfs4.GetFHResult
 	owner.mustCall(putFile(directory), newOperation(newCreateArgs("file", nfs4.CreateGuarded, 0o4755), new(nfs4.OpenResult)),
@@ -109,7 +109,7 @@ func TestWriteUnderLayoutClearsSetIDBits(t *testing.T) {
 	file, err := testHandles.Decode(handle.FileHandle)
 	require.NoError(t, err)
 	write := &nfs4.WriteArgs{StateID: fakeLayoutStateID, Data: []byte("data")}
-	require.Equal(t, nfs4.ErrOpenMode, stranger.callOnFile(file, write, new(nfs4.WriteResult)))
+	require.Equal(t, nfs4.ErrOpenMode, otherUser.callOnFile(file, write, new(nfs4.WriteResult)))
 	require.EqualValues(t, 0o4755, owner.readAttributes(file, nfs4.AttrMode).Mode)
 	// The fake refuses every relayed write, so the bits must be cleared before it.
 	require.Equal(t, nfs4.ErrBadStateID, owner.callOnFile(file, write, new(nfs4.WriteResult)))

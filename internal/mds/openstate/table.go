@@ -65,7 +65,7 @@ type DataObserver interface {
 	// GuardFile reports that host may write back a killed write until deadline, which must not undo the changes of successor.
 	// mustWait means that successor is not known to append or to hold a lock.
 	GuardFile(file object.FileID, host, successor clientstate.Key, mustWait bool, deadline time.Time)
-	// RecordLockGrant reports that client has got a new lock of file.
+	// RecordLockGrant reports that client has received a new lock of file.
 	RecordLockGrant(client clientstate.Key, file object.FileID, isExclusive bool)
 	// CloseFile reports that client closed its last open of file.
 	CloseFile(client clientstate.Key, file object.FileID)

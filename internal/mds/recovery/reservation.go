@@ -201,7 +201,7 @@ func (q *grantQueue) updateReservationDeadline(now time.Time) time.Time {
 	return deadline
 }
 
-// RecordRefusal records that client was refused a grant for good, and so discards its unfinished writes.
+// RecordRefusal records that client was refused a grant permanently, and so discards its unfinished writes.
 func (q *grantQueue) RecordRefusal(client clientstate.Key) {
 	if q.InterruptedWriter == client {
 		q.reservation.willRepeat = false

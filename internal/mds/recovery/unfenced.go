@@ -52,7 +52,7 @@ const (
 	repetitionNone repetitionState = iota
 	// repetitionDue means that commits are refused.
 	repetitionDue
-	// repetitionRequested is repetitionDue after a refusal under the current grant. The holder's return shows that it has got one.
+	// repetitionRequested is repetitionDue after a refusal under the current grant. The holder's return shows that it has received one.
 	repetitionRequested
 )
 

@@ -117,7 +117,7 @@ func (e Extension) GetAccessOrMode(mode uint32) ACL {
 // GetDefault returns the default ACL, which is empty if the file has none.
 func (e Extension) GetDefault() ACL { return slices.Collect(e.iterateEntries(defaultKind)) }
 
-// ReplaceAccess returns the Extension and the mode of a file after it has got the ACL access. An empty ACL leaves the mode.
+// ReplaceAccess returns the Extension and the mode of a file after it has received the ACL access. An empty ACL leaves the mode.
 func (e Extension) ReplaceAccess(access ACL, mode uint32) (Extension, uint32) {
 	if len(access) > 0 {
 		mode = mode&^permissionBits | access.getMode()
@@ -125,7 +125,7 @@ func (e Extension) ReplaceAccess(access ACL, mode uint32) (Extension, uint32) {
 	return NewExtension(access, e.GetDefault()), mode
 }
 
-// ReplaceDefault returns the Extension of a directory after it has got the default ACL defaults.
+// ReplaceDefault returns the Extension of a directory after it has received the default ACL defaults.
 func (e Extension) ReplaceDefault(defaults ACL) Extension {
 	return NewExtension(e.GetAccess(0), defaults)
 }

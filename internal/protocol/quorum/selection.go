@@ -22,7 +22,7 @@ const (
 	Impaired
 	// Leaving servers are up, but about to stop for maintenance.
 	Leaving
-	// Draining servers are up, but about to stop for good.
+	// Draining servers are up, but about to stop permanently.
 	Draining
 	// JustFailed servers are replaced, but do not shrink the set. Servers that lose
 	// power together thus stay in it, and any quorum of them may return first.

@@ -54,7 +54,7 @@ func (r *DirtyRange) RecordServerWrite(written object.Range) {
 	last.serverWrites = last.serverWrites.AddRange(written).GetSuperset()
 }
 
-// FindUnrepeatedGrant returns the last interrupted grant, or nil if the host has got another or has written since.
+// FindUnrepeatedGrant returns the last interrupted grant, or nil if the host has received another or has written since.
 func (r *DirtyRange) FindUnrepeatedGrant() *Grant {
 	if last := r.steps[len(r.steps)-1]; last.isInterruption && len(last.serverWrites) == 0 {
 		return last.grant

@@ -9,7 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// A flagged inode is a cached one for which Linux has got OPEN4_RESULT_PRESERVE_UNLINKED.
+// A flagged inode is a cached one for which Linux has received OPEN4_RESULT_PRESERVE_UNLINKED.
 
 // makeCreationLocation returns the location in the observation of a client's creation of file in directory.
 func makeCreationLocation(directory, file object.FileID) namespace.Location {

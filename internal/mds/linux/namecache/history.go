@@ -88,7 +88,7 @@ type fileHistory struct {
 	refusalByClient map[clientstate.Key]PathRefusal
 }
 
-// observation says that client has resolved location. Without a name, it has got the
+// observation says that client has resolved location. Without a name, it has received the
 // attributes of that directory, or has reached that regular file by any name.
 type observation struct {
 	client   clientstate.Key
@@ -177,7 +177,7 @@ func (h *History) RecordLookup(now time.Time, client clientstate.Key, file objec
 	}
 }
 
-// RecordObservation records that client has resolved location or, if that has no name, has got the attributes of its directory.
+// RecordObservation records that client has resolved location or, if that has no name, has received the attributes of its directory.
 func (h *History) RecordObservation(now time.Time, client clientstate.Key, location namespace.Location) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -29,19 +29,19 @@ func (f *renamedFile) requireVerdict(t *testing.T, delay time.Duration, isWrite 
 	t.Helper()
 	f.now = f.now.Add(delay)
 	attempt := &OpenAttempt{Client: openingHost, File: renamedFileID, IsWrite: isWrite, ArrivalTime: f.now}
-	require.Equal(t, expected, f.history.judgeOpen(f.now, attempt))
+	require.Equal(t, expected, f.history.evaluateOpen(f.now, attempt))
 	return attempt
 }
 
 func TestOpenOfARenamedFileIsAcceptedOnlyIfNoLookupFollowsItsRefusal(t *testing.T) {
 	f := newRenamedFile()
-	require.Equal(t, VerdictAccept, f.history.judgeOpen(f.now, &OpenAttempt{Client: renamingClient, File: renamedFileID, ArrivalTime: f.now}))
+	require.Equal(t, VerdictAccept, f.history.evaluateOpen(f.now, &OpenAttempt{Client: renamingClient, File: renamedFileID, ArrivalTime: f.now}))
 	f.requireVerdict(t, time.Millisecond, true, VerdictRefuse)
 	waiting := f.requireVerdict(t, time.Millisecond, true, verdictWait)
-	require.Equal(t, VerdictAccept, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	require.Equal(t, VerdictAccept, f.history.evaluateOpen(f.now.Add(pathWalkTimeout), waiting))
 	f.history.RecordObservation(f.now, openingHost, formerLocation)
 	for range 2 {
-		require.Equal(t, VerdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+		require.Equal(t, VerdictRefuse, f.history.evaluateOpen(f.now.Add(pathWalkTimeout), waiting))
 	}
 	f.requireVerdict(t, pathWalkTimeout, true, VerdictAccept)
 }
@@ -75,7 +75,7 @@ func TestTruncateOfAnExemptOpenIsRefusedWithoutALookupOfTheFile(t *testing.T) {
 	f.requireVerdict(t, time.Millisecond, true, VerdictRefuse)
 	waiting := f.requireVerdict(t, time.Millisecond, true, verdictWait)
 	f.history.RecordObservation(f.now, openingHost, formerLocation)
-	require.Equal(t, VerdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	require.Equal(t, VerdictRefuse, f.history.evaluateOpen(f.now.Add(pathWalkTimeout), waiting))
 	f.requireVerdict(t, pathWalkTimeout, true, VerdictAccept)
 	require.True(t, f.history.RefuseTruncate(f.now, openingHost, renamedFileID))
 }
@@ -86,6 +86,6 @@ func TestNoRoundStartsBeforeTheWaitersOfThePreviousOneAreJudged(t *testing.T) {
 	waiting := f.requireVerdict(t, time.Millisecond, true, verdictWait)
 	f.history.RecordLookup(f.now, openingHost, renamedFileID)
 	f.requireVerdict(t, pathWalkTimeout, true, verdictWait)
-	require.Equal(t, VerdictRefuse, f.history.judgeOpen(f.now, waiting))
+	require.Equal(t, VerdictRefuse, f.history.evaluateOpen(f.now, waiting))
 	f.requireVerdict(t, 0, true, VerdictAccept)
 }

@@ -33,15 +33,15 @@ type OpenAttempt struct {
 	round *RefusalRound
 	// PrecedingRefusal is the result of TakePrecedingRefusal for an OPEN for writing.
 	PrecedingRefusal *RefusalRound
-	// IsUnnamed is set by judgeOpen for the final attempt of a call without a name, which depends on no directory.
+	// IsUnnamed is set by evaluateOpen for the final attempt of a call without a name, which depends on no directory.
 	IsUnnamed bool
 }
 
-// judgeOpen refuses an OPEN that may come from a removed name. Linux then discards the name of that call, and resolves it again.
+// evaluateOpen refuses an OPEN that may come from a removed name. Linux then discards the name of that call, and resolves it again.
 //
 // Invariant: OPENs for writing are refused until the host is known to have discarded every removed name. A refusal
 // does not show that, because the call may have used a valid name. The only exemption is the time in which refused waiters repeat their OPEN.
-func (h *History) judgeOpen(now time.Time, attempt *OpenAttempt) Verdict {
+func (h *History) evaluateOpen(now time.Time, attempt *OpenAttempt) Verdict {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	history, found := h.historyByFile.Get(attempt.File)
@@ -51,7 +51,7 @@ func (h *History) judgeOpen(now time.Time, attempt *OpenAttempt) Verdict {
 	case !h.mayUseAnyName(*attempt, history):
 		return VerdictAccept
 	case attempt.round != nil:
-		return h.judgeWaiter(now, *attempt, history)
+		return h.evaluateWaiter(now, *attempt, history)
 	}
 	switch round := history.roundByClient[attempt.Client]; {
 	case round == nil:
@@ -98,9 +98,9 @@ func (h *History) startRound(now time.Time, attempt *OpenAttempt, history *fileH
 	return VerdictRefuse
 }
 
-// judgeWaiter decides an OPEN that has followed a refusal. A call that used /proc repeats its OPEN at once, which looks
+// evaluateWaiter decides an OPEN that has followed a refusal. A call that used /proc repeats its OPEN at once, which looks
 // like that of a concurrent call. It therefore waits, and is refused only if the host has resolved a name meanwhile.
-func (h *History) judgeWaiter(now time.Time, attempt OpenAttempt, history *fileHistory) Verdict {
+func (h *History) evaluateWaiter(now time.Time, attempt OpenAttempt, history *fileHistory) Verdict {
 	round := attempt.round
 	if now.Before(round.deadline) {
 		return verdictWait
@@ -189,7 +189,7 @@ func (h *History) hasObservedRemoval(client clientstate.Key, removal nameRemoval
 // AwaitVerdict returns the answer to attempt, which is never verdictWait.
 func (h *History) AwaitVerdict(attempt *OpenAttempt) Verdict {
 	for {
-		if verdict := h.judgeOpen(time.Now(), attempt); verdict != verdictWait {
+		if verdict := h.evaluateOpen(time.Now(), attempt); verdict != verdictWait {
 			return verdict
 		}
 		time.Sleep(pollInterval)

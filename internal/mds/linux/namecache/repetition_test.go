@@ -17,7 +17,7 @@ func (f *renamedFile) requireWriteVerdict(t *testing.T, delay time.Duration, exp
 		Client: openingHost, File: renamedFileID, IsWrite: true, ArrivalTime: f.now,
 		PrecedingRefusal: f.history.TakePrecedingRefusal(openingHost),
 	}
-	require.Equal(t, expected, f.history.judgeOpen(f.now, attempt))
+	require.Equal(t, expected, f.history.evaluateOpen(f.now, attempt))
 	return attempt
 }
 
@@ -27,7 +27,7 @@ func (f *renamedFile) isThirdTruncateRefused(t *testing.T, duringWait, afterWait
 	f.requireWriteVerdict(t, time.Millisecond, VerdictRefuse)
 	waiting := f.requireWriteVerdict(t, time.Millisecond, verdictWait)
 	duringWait(f)
-	require.Equal(t, VerdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	require.Equal(t, VerdictRefuse, f.history.evaluateOpen(f.now.Add(pathWalkTimeout), waiting))
 	afterWait(f)
 	final := f.requireWriteVerdict(t, pathWalkTimeout, VerdictAccept)
 	isRefused := f.history.RefuseTruncate(f.now, openingHost, renamedFileID)
@@ -76,6 +76,6 @@ func TestWaiterIsRefusedIfTheRemovedNameCannotBeObserved(t *testing.T) {
 		f.history.TakePrecedingRefusal(openingHost)
 		waiting := f.requireWriteVerdict(t, time.Millisecond, verdictWait)
 		waiting.IsOpen = true
-		require.Equal(t, VerdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+		require.Equal(t, VerdictRefuse, f.history.evaluateOpen(f.now.Add(pathWalkTimeout), waiting))
 	}
 }

@@ -1,7 +1,7 @@
 // Package sillyrename makes the two RENAMEs with which Linux replaces an open file look like one.
 //
 // Before Linux replaces a file that it has open, it renames that file to a temporary name, which it removes at the
-// last close. Other clients would miss the name between the two RENAMEs, and for good if the second one fails.
+// last close. Other clients would miss the name between the two RENAMEs, and permanently if the second one fails.
 // The first RENAME can also be the whole of an unlink, so the wait for the second one has a timeout.
 package sillyrename
 

@@ -24,7 +24,7 @@ type hostFile struct {
 
 // recovery is a host's latest refresh.
 type recovery struct {
-	// file is zero once the host has got its lock.
+	// file is zero once the host has received its lock.
 	file object.FileID
 	// stepTime is that of the latest refused LOCK, reopen or grant.
 	stepTime time.Time
