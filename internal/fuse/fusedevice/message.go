@@ -111,7 +111,7 @@ func (r request) startsInline() bool {
 	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir, opGetAttr, opReadDir, opGetXattr, opIoctl:
 		return true
 	case opOpen:
-		return r.getUint32(unsafe.Offsetof(fuse.OpenIn{}.Flags))&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY
+		return r.getUint32(unsafe.Offsetof(fuse.OpenIn{}.Flags))&syscall.O_ACCMODE == syscall.O_RDONLY
 	case opWrite:
 		return r.getUint32(unsafe.Offsetof(fuse.WriteIn{}.Size)) <= maxInlineWriteSize && !r.isWriteBack()
 	default:

@@ -21,15 +21,6 @@ func (s sizeBounds) mayBeAppendOffset(offset uint64) bool {
 	return s.minAppendOffset <= offset && offset <= max(s.maxAppendOffset, s.max)
 }
 
-// isCertainOverwrite reports whether no append through f can have offset. Another open with O_TRUNC makes every offset possible,
-// because it can reset the kernel's size after a later write. The reset of f itself has preceded its writes.
-func (f *openFile) isCertainOverwrite(offset uint64) bool {
-	p := &f.node.pages
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return offset < p.sizes.minAppendOffset && (p.resetCount == 0 || p.resetCount == 1 && f.isTruncating)
-}
-
 // confirmAppendOffset follows a raise for another host's change. Once a child has held the inode's lock,
 // no append has the old size as its offset, so a write there is known to be an overwrite.
 func (fs *fileSystem) confirmAppendOffset(ctx context.Context, n *node) error {
@@ -53,14 +44,11 @@ func (fs *fileSystem) prepareAppendOffset(ctx context.Context, open *openFile) {
 	p.mutex.Lock()
 	if n.writerCount.Load() == 1 {
 		// No write is in progress.
-		p.sizes.minAppendOffset, p.sizes.maxAppendOffset, p.resetCount = p.sizes.min, 0, 0
-	}
-	if open.isTruncating {
-		p.resetCount++
+		p.sizes.minAppendOffset, p.sizes.maxAppendOffset = p.sizes.min, 0
 	}
 	isConfirmed := p.sizes.minAppendOffset >= p.sizes.min
 	p.mutex.Unlock()
-	if open.isAppender.Load() || open.isTruncating || isConfirmed && !n.mayHaveExcessSize() {
+	if open.isAppender.Load() || isConfirmed && !n.mayHaveExcessSize() {
 		return
 	}
 	// The child's lookup can need the lock of a directory, which a CREATE holds. The bounds stay valid after a timeout.
@@ -108,15 +96,13 @@ func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, of
 // checkUntracedAppend takes a WRITE with O_APPEND. For RWF_NOAPPEND it gives the error of the kernels without that flag.
 // An overwrite would lose data if the bounds were wrong, as they are after a failed write.
 func (fs *fileSystem) checkUntracedAppend(ctx context.Context, n *node, offset uint64) error {
-	n.pages.mutex.Lock()
-	sizes, mayResetSize := n.pages.sizes, n.pages.resetCount > 0
-	n.pages.mutex.Unlock()
+	sizes := n.pages.getSizes()
 	var isOverwrite bool
 	switch path := fs.getPrivatePath(n); {
 	case sizes.mayBeAppendOffset(offset):
 	case offset > sizes.max:
 		isOverwrite = fs.pathCalls.CheckSize(ctx, path, offset-1) == nil
-	case !mayResetSize:
+	default:
 		isOverwrite = errors.Is(fs.pathCalls.CheckSize(ctx, path, offset), syscall.ERANGE)
 	}
 	if isOverwrite {

@@ -66,8 +66,6 @@ type pageContents struct {
 	fills, unansweredFills []byteRange
 	// endedFills holds the fills whose reply may not have been sent.
 	endedFills []endedFill
-	// resetCount is at least the number of opens with O_TRUNC that have overlapped the present writers. Each sets the kernel's size to 0 at some time after its reply.
-	resetCount uint64
 }
 
 type endedFill struct {

@@ -93,7 +93,7 @@ func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVers
 		return false
 	case version.Kind != coherence.PushChange:
 		// A local truncate blocks raises and write-backs, and waits for the lock that the other host's fsync holds.
-		isBlocked := n.readWriterCount.Load() > 0 && (n.isTruncating.Load() || n.hasTruncatingOpen.Load())
+		isBlocked := n.readWriterCount.Load() > 0 && n.isTruncating.Load()
 		return !isBlocked && n.pushes.isPending(version.Change)
 	}
 	// The other files share the mount's one callback.

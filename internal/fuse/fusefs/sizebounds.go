@@ -159,14 +159,3 @@ func (p *pageContents) recordTruncate(observation sizeBounds, size uint64, isWat
 	}
 	p.includeNotifiedRaises()
 }
-
-// recordTruncatingOpen precedes the reply to an open with O_TRUNC.
-func (n *node) recordTruncatingOpen() {
-	observation, _ := n.observeSize()
-	n.pages.markOutdated(newOpenRange(0))
-	n.isStale.Store(true)
-	n.pages.mutex.Lock()
-	defer n.pages.mutex.Unlock()
-	n.pages.resetCount++
-	n.pages.recordTruncate(observation, 0, false)
-}

@@ -19,13 +19,12 @@ const (
 	sessionCheckInterval = 100 * time.Millisecond
 )
 
-// truncateGate holds the inode's lock while a truncate that does not hold it is in progress: that of another host, or an open with O_TRUNC.
+// truncateGate holds the inode's lock while another host's truncate is in progress.
 // The lender is a SETATTR, whose reply then gives the kernel the new size. The zero value is ready for use.
 type truncateGate struct {
 	mutex sync.Mutex
 	// An announcement is in progress while announcedID exceeds endedID. It arrived after recoveryCount lost sessions.
 	announcedID, endedID, recoveryCount uint64
-	localTruncateCount                  int
 	// loan is nil unless a truncate is in progress. ready is closed when it is granted, or cannot be.
 	loan  *lockLoan
 	ready chan struct{}
@@ -38,7 +37,7 @@ func (n *node) needsTruncateGate() bool { return n.readerCount.Load() > 0 && !n.
 func (g *truncateGate) outlastsTruncate(truncateID uint64) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.loan != nil && (g.announcedID > max(g.endedID, truncateID) || g.localTruncateCount > 0)
+	return g.loan != nil && g.announcedID > max(g.endedID, truncateID)
 }
 
 // updateGate applies change, and then requests or returns the loan. The result is nil if there is none to wait for.
@@ -47,7 +46,7 @@ func (fs *fileSystem) updateGate(n *node, change func(*truncateGate)) (ready <-c
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	change(g)
-	switch hasTruncate := g.announcedID > g.endedID || g.localTruncateCount > 0; {
+	switch hasTruncate := g.announcedID > g.endedID; {
 	case hasTruncate && g.loan == nil && n.needsTruncateGate():
 		g.loan, g.ready = n.inodeLock.requestLoan(childHolder, settingHolder, preparingHolder), make(chan struct{})
 		go fs.obtainLoan(n, g.loan, g.ready)
@@ -99,8 +98,7 @@ func (fs *fileSystem) handleAnnouncement(n *node, truncateID uint64) (isPending 
 	ready := fs.updateGate(n, func(g *truncateGate) {
 		g.announcedID, g.recoveryCount = max(g.announcedID, truncateID), fs.client.CountRecoveries()
 	})
-	// An open with O_TRUNC waits for the announced truncate, and the holder of the lock can be a write that waits for that open.
-	if ready == nil || n.hasTruncatingOpen.Load() {
+	if ready == nil {
 		return false
 	}
 	select {
@@ -114,14 +112,6 @@ func (fs *fileSystem) handleAnnouncement(n *node, truncateID uint64) (isPending 
 // endAnnouncement lets the lender go on, which gives the kernel the size that the client knows by then.
 func (fs *fileSystem) endAnnouncement(n *node, truncateID uint64) {
 	fs.updateGate(n, func(g *truncateGate) { g.endedID = max(g.endedID, truncateID) })
-}
-
-// beginLocalTruncate precedes an open with O_TRUNC. Call end after it, and after an error.
-func (fs *fileSystem) beginLocalTruncate(ctx context.Context, n *node) (end func(), err error) {
-	if ready := fs.updateGate(n, func(g *truncateGate) { g.localTruncateCount++ }); ready != nil {
-		err = awaitClose(ctx, ready)
-	}
-	return func() { fs.updateGate(n, func(g *truncateGate) { g.localTruncateCount-- }) }, err
 }
 
 func (loan *lockLoan) isOfGate() bool { return slices.Contains(loan.lenders, settingHolder) }
