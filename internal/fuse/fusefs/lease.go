@@ -21,6 +21,16 @@ const (
 	outageAge = 2 * renewalAge
 )
 
+// leaseGuard is a cacheguard.Guard, except in tests.
+type leaseGuard interface {
+	ExtendLease(leaseAge time.Duration)
+	GetLeaseAge() time.Duration
+	HasLease() bool
+	CountRevocations() uint64
+	AddFile(nodeID, validSize uint64) (*cacheguard.File, error)
+	Close()
+}
+
 // ExtendLease implements fsclient.KernelCache.
 func (fs *fileSystem) ExtendLease(leaseAge time.Duration) { fs.guard.ExtendLease(leaseAge) }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 )
 
@@ -35,4 +36,35 @@ func TestLatePushIsPendingForEarlierChanges(t *testing.T) {
 	require.False(t, pushes.isPending(7))
 	require.True(t, pushes.isPending(8))
 	removeLater()
+}
+
+type fixedLeaseGuard struct {
+	leaseGuard
+	hasLease bool
+}
+
+func (g fixedLeaseGuard) HasLease() bool { return g.hasLease }
+
+func TestBlockedPushOfRevokedFileDoesNotDelayTheCallback(t *testing.T) {
+	for hasLease, expectedDelay := range map[bool]time.Duration{true: coherence.PushTimeout / 2, false: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			const fileID, change = 7, 3
+			fs := &fileSystem{client: new(fsclient.Client), guard: fixedLeaseGuard{hasLease: hasLease}}
+			n := fs.nodes.acquire(&fsclient.Attributes{FileID: fileID})
+			n.readerCount.Store(1)
+			isPending := func(kind coherence.PushKind) bool {
+				return fs.HandlePush(t.Context(), coherence.FileVersion{File: fileID, Kind: kind, Change: change})
+			}
+			// A drop holds this lock while it waits for the page of a fill.
+			require.True(t, n.revalidationLock.TryAcquire(1))
+			start := time.Now()
+			require.True(t, isPending(coherence.PushChange))
+			require.Equal(t, expectedDelay, time.Since(start), "hasLease=%t", hasLease)
+			require.True(t, isPending(coherence.PushConfirmation))
+
+			n.revalidationLock.Release(1)
+			time.Sleep(2 * leaseCheckInterval) // The stall timer of the push ends at its next check.
+			require.False(t, isPending(coherence.PushConfirmation))
+		})
+	}
 }

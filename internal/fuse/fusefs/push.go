@@ -99,6 +99,11 @@ func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVers
 	// The other files share the mount's one callback.
 	ctx, cancel := context.WithTimeout(ctx, coherence.PushTimeout/2)
 	defer cancel()
+	if n.readerCount.Load() > 0 && n.readWriterCount.Load() == 0 && !fs.guard.HasLease() {
+		// The file is revoked, so a fill can hold its page until the next renewal. Until this answer, the
+		// server refuses that renewal, and confirms the changes of the mount's other files without a push.
+		cancel()
+	}
 	removePush := n.pushes.addPush(version.Change)
 	n.runBesideLocalChanges(ctx, version.TruncateID, func() {
 		fs.applyPush(n, version, removePush, func() {
