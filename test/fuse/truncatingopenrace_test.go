@@ -38,12 +38,12 @@ func (*truncateBlocker) ExtendLease(time.Duration) {}
 
 func (*truncateBlocker) HandleLostState(object.FileID) {}
 
-func (c *mountedCluster) blockTruncates(name string) *truncateBlocker {
-	blocker, files := new(truncateBlocker), c.NewClient(client.Options{CachesDirectories: true})
-	(*fsclient.Client)(files).SetKernelCache(blocker)
+// openWithPushes opens name on a new client, whose pushes go to kernel.
+func (c *mountedCluster) openWithPushes(name string, kernel fsclient.KernelCache) {
+	files := c.NewClient(client.Options{CachesDirectories: true})
+	(*fsclient.Client)(files).SetKernelCache(kernel)
 	_, err := files.Open(c.t.Context(), name)
 	require.NoError(c.t, err)
-	return blocker
 }
 
 // The kernel must not reset its size to 0 after an append that the mount has ordered after the truncate.
@@ -62,7 +62,8 @@ func TestAppendBehindTruncatingOpenKeepsTheKernelSize(t *testing.T) {
 				_, err := unix.Pwritev2(int(writer.Fd()), [][]byte{[]byte(record)}, 0, unix.RWF_APPEND)
 				return errors.Join(err, writer.Sync())
 			}
-			blocker := c.blockTruncates("log")
+			blocker := new(truncateBlocker)
+			c.openWithPushes("log", blocker)
 			defer blocker.isReleased.Store(true)
 
 			var calls errgroup.Group

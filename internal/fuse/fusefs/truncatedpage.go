@@ -98,3 +98,24 @@ func (p *pageContents) mayHaveZeroedWrite(offset uint64, data []byte) bool {
 		return zeroed.start < zeroed.end && len(bytes.Trim(data[zeroed.start-offset:zeroed.end-offset], "\x00")) == 0
 	})
 }
+
+// discardTruncatedPages follows this host's truncate to size. If the client already knows of another host's later extension, the
+// reply has that size, so the kernel would keep the truncated pages. Beside an O_RDWR open, the extension's push keeps them too.
+//
+// The drop of a dirty page cannot end before the reply. That reply must then have size, and a raise must follow it.
+func (fs *fileSystem) discardTruncatedPages(ctx context.Context, n *node, size uint64) (mustLowerSize bool) {
+	if sizes, _ := n.observeSize(); sizes.observed <= size || !n.mayHaveDirtyPages() {
+		return false
+	}
+	hasEnded := runWithTimeout(ctx, appendTimeout, func() {
+		if err := errors.Join(fs.dropPages(n, newOpenRange(size)), n.saveDroppedPages(context.Background())); err != nil {
+			fs.logger.Warn("a transfer can give truncated bytes", "file", n.id, "error", err)
+		}
+	})
+	if !hasEnded {
+		n.pages.mutex.Lock()
+		defer n.pages.mutex.Unlock()
+		n.pages.recordShrink(size)
+	}
+	return !hasEnded
+}

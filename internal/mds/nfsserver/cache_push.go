@@ -55,7 +55,8 @@ func (c *compound) savesContent(arguments nfs4.Args) bool {
 	return false
 }
 
-// findChangedRange returns offsets that enclose the bytes which an operation has changed, leaving the file with size.
+// findChangedRange returns offsets that enclose the bytes which an operation has changed.
+// size is read after that operation, so it can include another client's later extension.
 func findChangedRange(arguments nfs4.Args, size uint64) (start, end uint64) {
 	switch args := arguments.(type) {
 	case *nfs4.LayoutCommitArgs:
@@ -63,7 +64,9 @@ func findChangedRange(arguments nfs4.Args, size uint64) (start, end uint64) {
 		if xdr.Unmarshal(args.Body, &body) == nil {
 			return body.StartOffset, *args.LastWriteOffset + 1
 		}
-	case *nfs4.SetAttrArgs, *nfs4.AllocateArgs, *nfs4.CloneArgs:
+	case *nfs4.SetAttrArgs:
+		return min(args.Attributes.Size, size), math.MaxInt64
+	case *nfs4.AllocateArgs, *nfs4.CloneArgs:
 		return size, math.MaxInt64
 	}
 	return 0, math.MaxInt64
