@@ -30,16 +30,16 @@ The relayed runs of rows 52 to 54 and 79 follow them: all 84 passed at 081a30b4.
 | Line | Case | Fix | What remains | Evidence | Entry |
 |---|---|---|---|---|---|
 | 50 | FUSE: a direct read into a mapping is lost | `O_RDWR` descriptors are cached, and an unlock drops nothing. | [Limit](../docs/known-issues.md#fuse): an untraced read through `O_DIRECT`, or `O_RDWR` with `O_APPEND`, can still be lost. | `read-with-reused-ring-entry-is-lost` 3/3, `push-loses-direct-read` 3/3; invalidate_inode_pages2_range ignores pins (`untraced-direct-read-is-lost`) | [cached-read-write-opens](cached-read-write-opens.md) |
-| 51 | Unlocked Linux appends, and untraced `RWF_APPEND`, overwrite | FUSE only: a push, and `EINTR` for an ambiguous write. | [Open](../docs/known-issues.md#lost-data): after a race with `O_TRUNC`, an untraced `RWF_APPEND` can overwrite the start of a file. [Limit](../docs/known-issues.md#fuse): it can overwrite zeros after a truncate or an extension. [Limit](../docs/known-issues.md#linux-nfs-client): the Linux case is unchanged, because WRITE has no append flag. | `linux/unlocked-append-overwrites-other-host` fails alike on knfsd, in every CI run. FUSE: `untraced-append-overwrites`, `racing-appends-overwrite`, `untraced-append-after-truncating-open-overwrites`; fuse_write_flags | [relayed-linux-hosts](relayed-linux-hosts.md), [cache-guard](cache-guard.md) |
+| 51 | Unlocked Linux appends, and untraced `RWF_APPEND`, overwrite | FUSE only: a push, and `EINTR` for an ambiguous write. | [Limit](../docs/known-issues.md#fuse): an untraced `RWF_APPEND` can overwrite zeros after a truncate or an extension. [Limit](../docs/known-issues.md#linux-nfs-client): the Linux case is unchanged, because WRITE has no append flag. | `linux/unlocked-append-overwrites-other-host` fails alike on knfsd, in every CI run. FUSE: `untraced-append-overwrites`, `racing-appends-overwrite`, `untraced-append-after-truncating-open-overwrites`; fuse_write_flags | [relayed-linux-hosts](relayed-linux-hosts.md), [cache-guard](cache-guard.md) |
 | 54 | Linux: an old size beside a rename, unlink or xattr change | Two reopens beside a rename, an unlink or an xattr change. | [Limit](../docs/known-issues.md#linux-nfs-client): a lock of another file refreshes no size. | Its 6 scripts: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed 3 of 3 on each. `linux/append-under-lock-file-overwrites-other-host` loses 4 of 10 records, and 5 on knfsd | [linux-size-refresh](linux-size-refresh.md), [lock-file-appends](lock-file-appends.md) |
 | 58 | Linux: an interrupted `close` | A host is relayed unless its rule declares `linux-sync`. | [Limit](../docs/known-issues.md#linux-nfs-with-layouts) with `linux-sync`: mapped stores, and a host that mounts without `sync`. | `linux/close-without-sync-loses-data` (relayed) and `linux/close-succeeds-with-unsaved-data` (direct, `sync`): 3 of 3 on 6.1 and 6.12 | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 59 | Linux: a late write-back | The same | The limits of row 58 | `linux/late-write-back-follows-restart`, `linux/two-interrupted-flushes-undo-saved-write`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 62 | A revoked write cannot be undone | The mirror returns to the sequence number that the MDS recorded at the revocation, and its server reserves the space for that. | The file still [waits for `accept-unsaved`](../docs/guarantees.md#waits) if an old block is damaged, after a restore of the metadata, on a DS of ca1c134a, and if the mirror missed the query of a commit without receipts. | `TestSavedDataSurvivesDifferentOverwritesOnBothMirrors`, `TestSavedDataSurvivesArbitraryWriteOrder` (real processes), `TestUndoSurvivesStoreFullOfUnconfirmedWrites`: 3 of 3 each; 30,000 simulated schedules | [undo-by-position](undo-by-position.md) |
-| 76 | FUSE: zeros after a truncate | A push drops the last page before the size falls, and a truncate waits until each mount holds its writes back. | [Open](../docs/known-issues.md#wrong-answers-and-rights): zeros, a short count, `EINTR` or SIGBUS on a mount that the truncate has not waited for; old bytes after a truncate races with an extension. [Limit](../docs/known-issues.md#fuse): a preempted reader. | `truncate-zeroes-spliced-page`, `sendfile-beside-read-writer-gives-zeros`, `read-beside-cached-write-gives-zeros`, `truncate-overtakes-cached-write` | [cache-guard](cache-guard.md) |
+| 76 | FUSE: zeros after a truncate | A push drops the last page before the size falls, and a truncate waits until each mount holds its writes back. | [Open](../docs/known-issues.md#wrong-answers-and-rights): zeros, a short count, `EINTR` or SIGBUS on a mount that the truncate has not waited for; old bytes or an old size for milliseconds after a truncate races with an extension. [Limit](../docs/known-issues.md#fuse): a preempted reader. | `truncate-zeroes-spliced-page`, `sendfile-beside-read-writer-gives-zeros`, `read-beside-cached-write-gives-zeros`, `truncate-overtakes-cached-write` | [cache-guard](cache-guard.md) |
 | 77 | Linux: a quota is exceeded | A relayed host is exact. With `linux-sync`, only a flush that a fault or a recall has interrupted is exempt. | [Open](../docs/known-issues.md#wrong-answers-and-rights): that flush can exceed the quota, and a refused write still gives `EIO` instead of `EDQUOT`. A host that has lost `linux-sync` and has not mounted again keeps the former exemption. | Its 4 scripts, direct: 3 of 3 on each of 6.1 and 6.12 | [linux-sync-hosts](linux-sync-hosts.md) |
 | 78 | Linux: an exit during a reclaim | A relayed flush needs no layout, so an exiting process waits for it. | The limits of row 58 | `linux/exit-during-reclaim-skips-flush`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 79 | Linux: `ftruncate` to the cached size | A size refresh before the lock | Without a lock, [nothing is truncated](../docs/linux-client.md#differences-from-a-local-file-system), because `nfs_setattr` sends no size. | `linux/locked-truncate-does-nothing`: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed 3 of 3 on each | [linux-size-refresh](linux-size-refresh.md) |
-| 81 | FUSE: a transfer misses an append | A push, a guard that revokes the cache of a silent mount, and an `fsync` that waits for a pending push | [Open](../docs/known-issues.md#wrong-answers-and-rights): transfers can miss a save just after a mount's pause, beside a paused third host, and beside an open with `O_TRUNC`. [Limit](../docs/known-issues.md#fuse): a silent host that has the file open for writing, and a host in its own truncate. | `transfer-misses-new-append`, `transfer-on-paused-mount-ends-early`, `silent-mount-keeps-old-pages`, `transfer-beside-local-writer-misses-change`, `linux/fuse-transfer-misses-linux-append` | [cache-guard](cache-guard.md) |
+| 81 | FUSE: a transfer misses an append | A push, a guard that revokes the cache of a silent mount, and an `fsync` that waits for a pending push | [Open](../docs/known-issues.md#wrong-answers-and-rights): transfers can miss a save beside a paused third host. [Limit](../docs/known-issues.md#fuse): a silent host that has the file open for writing, and a host in its own truncate. | `transfer-misses-new-append`, `transfer-on-paused-mount-ends-early`, `silent-mount-keeps-old-pages`, `transfer-beside-local-writer-misses-change`, `linux/fuse-transfer-misses-linux-append` | [cache-guard](cache-guard.md) |
 | 89 | FUSE: an append is read at a wrong offset | Each raise of the size beside a cached writer borrows the inode's lock. Before Linux 6.18 the copy is corrected in place. | [Limit](../docs/known-issues.md#fuse): an append that is stalled for 2 s before its request, and a wait of 2 s in an untraced `SEEK_END`, `setxattr` or `chattr`. | both follower scripts 3/3 on 6.1 and 6.12; `seek-beside-cached-appender-stalls` 3/3 | [cached-read-write-opens](cached-read-write-opens.md) |
 | 90 | FUSE: `SEEK_END` waits | A push | [Limit](../docs/known-issues.md#fuse): the wait remains if the call overlaps the change. | `untraced-seek-after-fallocate-stalls` 3/3; fuse_file_llseek | [pushed-file-versions](pushed-file-versions.md) |
 

@@ -71,3 +71,4 @@ and 0 of 235 rounds lost data (`client/append-beside-truncating-open-overwrites`
 
 An untraced caller still overwrites, because refusing each ambiguous write would refuse all overwrites through that descriptor. Transfers still ended at 0 in 31 of those rounds.
 Both need the bounds to be reset and raised again once the open has returned, which the first request through its descriptor would show. That was not built.
+[A later change](truncating-open.md) removed the reset itself.
