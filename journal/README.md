@@ -450,7 +450,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A guard for silent mounts, and waits without guesses](cache-guard.md)
 - [Pushes through an MDS restart, and idle files after a fault](pushes-through-restarts.md)
 - [Wait cycles of pushes and truncates](push-wait-cycles.md)
-- [`O_TRUNC` as an ordinary truncate, and two missed pushes](truncating-open.md)
+- [`O_TRUNC` as an ordinary truncate, and missed pushes](truncating-open.md)
 - [Caching `O_RDWR`, and depending less on tracing](cached-read-write-opens.md)
 - [`ETXTBSY` across hosts](running-programs.md)
 - [Wrong results of the FUSE mount](fuse-correctness.md)

@@ -1,4 +1,4 @@
-# `O_TRUNC` as an ordinary truncate, and two missed pushes
+# `O_TRUNC` as an ordinary truncate, and missed pushes
 
 **Problem.** With `ATOMIC_O_TRUNC`, the kernel [resets its size](push-wait-cycles.md#the-reset-after-a-truncating-open) after the reply to an OPEN: in `fuse_open`, and
 again in `fuse_do_setattr` under the inode's lock. Neither sends a request. An append that holds that lock and waits for the open therefore always precedes the second reset.
@@ -40,3 +40,11 @@ For 1.0 to 1.8 s after each of 5 pauses, transfers through `O_RDWR` missed saves
 That answer waited for the push of another file, which was revoked. Its drop waited for a fill, the fill for a lease, and the MDS refuses a renewal until that answer. The callback's 1 s ended the cycle.
 
 Such a push is now answered as pending at once, and no transfer missed a save in 5 pauses. The retries are 100 ms apart, so a window of that length remains.
+
+## A push that times out
+
+Beside a paused third mount, a transfer on a running host missed saves in 1 of 8 pauses, at the moment at which that mount logged a timed-out push.
+A push can need the inode's lock, whose holder waits for the paused mount for 5 s. After the same 5 s the push revokes its file and is confirmed, but a file with an `O_RDWR` open cannot be revoked.
+`TestTimedOutPushLetsTransferMissASave` holds a `fallocate` in that state.
+
+This is open. That timeout also ends any [wait cycle](push-wait-cycles.md#four-real-cycles), and the mount cannot tell one from a holder that waits for a silent host. A longer one would only make the error rarer.
