@@ -730,6 +730,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Scheduling the scripts](script-scheduling.md)
 - [The third release's losses and wrong answers](known-losses.md)
 - [Recorded requests, checked against the promises](promise-check.md)
+- [The check of the fourth release](release-check.md)
 - [An independent fault check of the witnesses, the undo and the restore](fault-check-of-witnesses-and-undo.md)
 - [Independent check of relayed and direct Linux hosts](linux-modes-check.md)
 - [Independent check of pushes, cached `O_RDWR` and `ETXTBSY`](mount-check.md)
