@@ -103,3 +103,31 @@ The first turn of ca1c134a waited for the host's processors for 108 s, which exp
 | DS loss | 0fcd53b6 | 59,755 (59,706 to 59,809) | 43 (39 to 57) | 203 (186 to 377) | 768 (631 to 1,183) |
 
 The CPU time of a turn, with its setup and check, rose by 4%, from 1,079 to 1,120 s.
+
+## The fourth release
+
+The third release (ca1c134a) ran alternately with fff253cb for the nightly run, and with feef278a for the mount. [docs/performance.md](../docs/performance.md) has the commands
+and the new figures. These are the third release's, as the median (worst) of 3 runs, beside the new median. All 33 nightly runs passed every check.
+The third release's first nightly turn waited for the host's processors for 152 s, which explains its worst figures; the other turns waited for 24 s at most.
+
+| Nightly run | Saved writes/s | p50, ms | p99, ms | Longest stall, s |
+|---|---|---|---|---|
+| tmpfs, 60,000/s | 59,631 (58,286); now 59,788 | 67 (102); now 40 | 356 (1,409); now 188 | 1.00 (3.19); now 0.61 |
+| The same with an MDS restart | 59,605 (53,547); now 59,789 | 80 (215); now 48 | 811 (5,571); now 549 | 1.88 (8.41); now 1.25 |
+| Disk, 30,000/s, MDS restart | 29,813 (29,783); now 29,852 | 53 (64); now 30 | 385 (606); now 414 | 1.02 (1.45); now 0.92 |
+
+The third release's quietest run with a restart on tmpfs had a p99 of 541 ms and a stall of 1.34 s, so only the gain in the p50 and the gain without a fault are certain.
+
+| Through FUSE | Third release | Now |
+|---|---|---|
+| Synced 4 KiB appends/s | 25,418 (24,658) | 31,702 |
+| Synced creates/s | 3,883 (3,801) | 4,740 |
+| Stream write; cold read, MiB/s | 1,252 (937); 2,256 (862) | 1,352; 2,621 |
+| Untar as root; without owners; `rm -rf`, s | 11.3 (14.3); 6.47 (8.65); 2.39 (3.31) | 10.2; 6.26; 2.29 |
+| `cp -r`; `rsync -a`; `make`, s | 1.85 (2.08); 2.72 (2.75); 1.36 (1.66) | 1.76; 2.04; 1.09 |
+| 20,000 cached reads, `O_RDONLY`; `O_RDWR`, s | 0.96 (0.97); 8.8 (10.0) | 0.88; **0.90** |
+| SQLite from Python: 200 transactions, s | 4.5 (5.6) | **5.9** |
+| SQLite: 200,000 rows in one; 5 scans, s | 1.3 (1.5); 3.4 (4.0) | 1.2; **1.4** |
+
+SQLite's small transactions are about 30% slower. The cause was not profiled. Against the [second release's figures](earlier-figures.md#small-files), which were not measured
+again, untar and `rm -rf` take 1.7 and 1.9 times as long, while CephFS's times are unchanged. The third release already had that cost.

@@ -387,3 +387,211 @@ overlap, so its queue grows once a write takes 74 ms. The fastest member was mad
 was 0.25 s, and the longest stall 1.8 s. Its successor's machine was 67 to 82% busy, and as that machine's speed varied, a request spent
 12 to 38 ms there. The long stalls are those periods. Physical network cards and larger members were not measured.
 [journal/failover-stall.md](failover-stall.md) has the analysis.
+
+## One machine, second and third release
+
+The machine has 32 AMD EPYC cores, 125 GiB and one virtio disk. Figures are the median (worst) of 3 runs. Those with a restart on disk or on a warm mount
+are of the third release, those on tmpfs of commit 0fcd53b6, and the rest of the second release.
+
+### The nightly run
+
+The [nightly benchmark](../docs/benchmark.md) runs for 20 s. Each write has 4 KiB and its own commit. No run had a wrong byte, an error,
+a repair-order violation or a repair without a cause.
+
+```sh
+bench/nightly_cost.py --clients 1200 --open-files 25000 --data-servers 90 --grace-period 15s --faults none --rate 60000
+fio --name=a --directory=/var/tmp --direct=1 --bs=64k --size=512M --numjobs=90 --rw=write --fdatasync=1 \
+  --refill_buffers --time_based --runtime=60 --group_reporting    # the disk sustains 547 MiB/s
+```
+
+A local cluster this large has settings that a deployed one lacks. Each data server has one thread, a timer slack of 5 ms and a
+[`sync-interval`](../docs/configuration.md#ds) of up to 8 ms. A single metadata server (MDS) member has 12 threads, and each of three has 8.
+
+| Offered load | Measure | Figure | Target | Limit |
+|---|---|---|---|---|
+| 60,000 writes/s | Saved writes/s | 59,923 (59,916) | Met | |
+| | p50; p99 | 18 ms (22); 73 ms (90) | p99 of 50 ms: **missed** | A write waits for two syncs on a disk that 91 logs share. |
+| | CPU time for each write | 405 µs (408) | 200 µs: **missed** | The system calls alone take about 140 µs. |
+| 100,000/s, one run | Saved writes/s | 81,083 | 100,000: **missed** | CPU time. With 11% of it stolen, a run saved 60,949 of 75,000/s. |
+| 50,000/s, or 90% of fio's rate, for 10 minutes, one run | Saved writes/s; p99 | 50,005; 8.7 s | No growing backlog: met | The disk's slow periods cause stalls of up to 13 s. |
+| | Disk reads, as a share of the bytes written | 20% | 15%: **missed** | The share grew as the disk filled. |
+| 30,000/s from 6,000 clients, with 125,000 files, 30 data servers and an MDS restart | Saved writes/s; longest stall | 29,939 (28,976); 5.9 s (12.9, with stolen time) | The full rate and 3 s: **missed** | Few cores are free for the backlog. |
+
+#### Restart
+
+With `--faults mds-restart --rate 60000`. Most of the stall is the backlog of the outage. These runs shared their host with other load.
+
+| `--mds-members` | Saved writes/s | p50 | p99 | Longest stall | Target |
+|---|---|---|---|---|---|
+| 1 | 59,293 (51,296) | 101 ms (295) | 1.2 s (9.6) | 3.7 s (13.1) | 0.5 s: **missed** |
+| 3 | 57,690 (49,119) | 143 ms (590) | 4.6 s (11.8) | 7.9 s (13.9) | 1 s: **missed** |
+
+In runs of 40 s with three members, the second release saved only 32,000 to 46,000 writes/s from about second 23, and stalled for up
+to 17 s. The cause is [not established](failover-stall.md#one-machine).
+
+With `TMPDIR=/dev/shm`, where tmpfs stands in for separate disks, and `--mds-members 3 --duration 15s`:
+
+| `--faults` | Saved writes/s | p50 | p99 | Longest stall | Target |
+|---|---|---|---|---|---|
+| `mds-restart` | 59,811 (59,803) | 42 ms (46) | 479 ms (492) | 1.01 s (1.07) | 0.4 s: **missed** |
+| `ds-kill` | 59,755 (59,706) | 43 ms (57) | 203 ms (377) | 0.77 s (1.18) | |
+
+### Metadata server
+
+The leader has 8 cores, and 1,200 clients send only metadata requests.
+
+```sh
+load() { taskset -c 8-31 go test -run '^$' ./test/mdsload "$@"; }
+load -bench Commit/batch=16 -benchtime 2000000x
+load -bench 'Create/batch=1$' -benchtime 500000x
+load -bench 'Commit/batch=1$' -benchtime 960000x -mds-members 3 -forward -rate 120000
+load -bench 'Commit/batch=1$' -benchtime 18000x -mds-members 3 -rate 4000 -follower-pause 400ms
+```
+
+| Load | Figure | Leader's CPU time for each |
+|---|---|---|
+| One member, 16 commits in each request | 443,054 commits/s (403,478) | 17 µs |
+| One member, one create in each request | 96,398 creates/s (94,965) | 76 µs |
+| Three members, 120,000 single commits/s through the followers | 119,098/s (107,305), with a p99 of 426 ms (950). There is no headroom. | 38 µs |
+| Three members, 4,000 commits/s, one follower stopped for 400 ms of each second | Longest commit 56 ms (57) | |
+
+### Small files
+
+Through FUSE, alternating with a peer file system that also syncs what it confirms. Each has 6 data servers, 2 copies and default
+options. As root, with `PEERS` set to the peers' setup scripts and their `posixload` on `PATH`, which are not in this repository:
+
+```sh
+bench/posix.sh mirrorfs /var/tmp/posix tools append_4k create    # or gluster, ceph
+```
+
+| Workload | mirrorfs | Peer | Speed, and target |
+|---|---|---|---|
+| Untar of 1,278 entries as root, s | 5.87 (6.07) | CephFS: 4.94 (6.35) | 0.8x; 2x is **missed** |
+| Without owners and modes, s | 3.61 (3.86) | 3.38 (4.64) | 0.9x |
+| `rm -rf` of them, s | 1.22 (1.58) | 2.79 (3.64) | 2.3x; 2x is met |
+| `rsync -a`, s | 1.24 (1.31) | 0.94 (1.26) | 0.8x |
+| `make` of 100 targets, s | 0.80 (0.86) | 1.63 (1.99) | 2.0x |
+| Create + 16 KiB + fsync + close, 64 threads, files/s | 6,291 (5,822) | GlusterFS: 2,234 (2,114) | 2.8x; 6x is **missed** |
+| 4 KiB append + fsync, 256 files, writes/s | 37,567 (37,494) | 6,620 (6,483) | 5.7x; 8x is **missed** |
+
+A new file waits for three syncs in sequence: the create, the data and the commit. Under root's `tar` it waits for five.
+
+A synced 4 KiB writer beside 8 streams keeps 7% (6%) of its rate when all servers share one disk (`bench/fair_share.sh`).
+The target of 33% is **missed**.
+
+### Tools on a warm mount
+
+`bench/warm_tools.py` times them. The MDS sees only lease renewals, so the limit is the kernel's round trip to the FUSE process,
+which every path component and every `stat` [needs](kernel-timeouts-outlast-lease.md).
+
+A descriptor that is opened with `O_RDWR`, as SQLite's is, [bypasses the page cache](../docs/fuse.md#what-is-cached). From one Python
+process on a local cluster's mount:
+
+| Workload | Mount, s |
+|---|---|
+| 20,000 random 4 KiB reads of a file that was just read: `O_RDONLY`; `O_RDWR` | 0.91 (4.5); 8.9 (8.9) |
+| SQLite: 200 transactions; 200,000 rows of 100 bytes in one; 5 scans of those rows | 4.2 (4.3); 1.6 (1.7); 3.6 (3.7) |
+
+### Copying files
+
+Use `mirrorfs cp` for trees of small files: it is 11 to 17 times as fast as `cp -r` on a mount, which waits for each file in turn.
+
+The table has the seconds to copy between memory and a cluster of 6 data servers. Reads are not cold. The Go client and FUSE
+columns use 16 threads.
+
+```sh
+go install ./cmd/mirrorfs ./bench/treecopy && bench/interfaces.sh /var/tmp/interfaces
+```
+
+| Files | Direction | Go client | `mirrorfs cp` | FUSE | `cp -r` on FUSE |
+|---|---|---|---|---|---|
+| 2,000 of 2 KB | In | 0.66 (0.66) | 0.34 (0.36) | 0.90 (0.92) | 5.84 (5.93) |
+| | Out | 0.36 (0.36) | 0.21 (0.27) | 0.61 (0.62) | 2.32 (2.49) |
+| 256 of 1 MiB | In | 0.28 (0.29) | 0.30 (0.32) | 0.30 (0.33) | 1.31 (1.40) |
+| | Out | 0.17 (0.18) | 0.14 (0.16) | 0.19 (0.20) | 1.02 (1.03) |
+| One of 2 GiB | In | 1.81 (1.82) | 1.97 (2.26) | 2.25 (2.37) | 2.94 (3.10) |
+| | Out | 1.40 (8.69) | 1.57 (1.71) | 1.87 (4.80) | 1.82 (4.31) |
+| 300 of 100 B to 16 MiB, log-uniform | In | 0.80 (0.89) | 0.45 (0.52) | 0.46 (0.46) | 1.65 (1.67) |
+| | Out | 0.28 (0.29) | 0.22 (0.25) | 0.26 (0.27) | 1.05 (1.06) |
+
+The cause of the slowest reads of 2 GiB is unknown.
+
+## 213 machines, second release
+
+The cluster has 213 AMD EPYC virtual machines with default settings: 3 metadata server (MDS) members with 8 cores, and 90 DS and
+120 client hosts with 2 cores. Their network is a software tunnel that uses those cores, with an idle round trip of 2 to 3 ms.
+Processors differ by up to a factor of 2, and other tenants share them. Physical network cards and larger members were not measured.
+
+Files have 2 mirrors, and each write has 4 KiB and its own commit. **Each figure is from one run.**
+[The procedure](#the-procedure) has the commands.
+
+### Ten minutes with failures
+
+1,200 Go clients with 25,080 open files offer 60,000 writes/s. They also create and delete 2,800 files/s, and make 3,000 reads/s.
+The leader loses power at 181 s, just after one further client has died and 50 have been cut off. A DS is lost at 383 s, and all
+three members are killed at 500 s.
+
+![Saved writes and write latency in each second of the 10-minute run](scaling-timeline.svg)
+
+| Measure | Figure | Target |
+|---|---|---|
+| Saved writes/s | **59,971** | Met |
+| Errors, wrong bytes and repairs without a cause in the 1,200 clients; violations of the repair order | 0 | Met |
+| p50; p99 | 69 ms; 4.5 s | 20 ms; 100 ms: **missed** |
+| Longest stall | 27 s, and 10 s on the median host. Without queueing, 1.4 s. | 1 s: **missed** |
+| Longest write at the leader's power loss | 1.04 s, and 0.78 s on the median host | 1 s: **missed** |
+| Longest write at the loss of the DS | 0.96 s on the median host | |
+| Longest write at the restart of all members | 3.1 s on the median host, from 2.6 s just before. Every client had reclaimed after 0.71 s. | 2 s: **missed** |
+
+**A leader with 8 shared cores has no headroom at this load.** Each client's busiest file gets 13.4 writes/s, which cannot overlap,
+so its queue grows once a write takes 74 ms. The long stalls are periods in which the leader's machine was slow, not failures.
+[The journal](earlier-figures.md#the-ten-minute-run-on-separate-machines) has the account of the run, in which 6 mirrors
+of the cut-off clients could not be checked.
+
+### Other loads
+
+These ran on 89 DS, with a slower member as the leader. They include the initial surge of creates. None had a wrong byte.
+
+| Load | Offered writes/s | Saved | p50 | p99 | Longest stall | Target |
+|---|---|---|---|---|---|---|
+| 1,200 Go clients, 15 s | 30,000 | 29,858 | 51 ms | 283 ms | 1.1 s | 120,000/s with a p99 of 250 ms: **missed** |
+| | 45,000 | 44,819 | 90 ms | 770 ms | 2.2 s | |
+| 1,200 FUSE mounts, 40 s | 60,000 | 45,678 | 1.8 s | 27 s | 38 s | 60,000/s: **missed** |
+| 6,000 Go clients with 125,040 files, 20 s, leader killed | 15,000 | 14,935 | 96 ms | 6.0 s | 9.0 s | A stall of 3 s: **missed** |
+| The same for 30 s | 60,000 | 14,461 | 13 s | 30 s | 35 s | |
+
+**6,000 clients at 60,000 writes/s collapse the cluster**, without any failure. Clients that get no reply for 0.3 s open further
+connections, which saturate the leader's network and cause elections. That run's check could not read 210 mirrors, whose servers
+the MDS regarded as down.
+
+### Small files
+
+Through FUSE, on machines of the same kind:
+
+| Workload | Result | Target |
+|---|---|---|
+| First `open` and `rename` on an idle cluster, median (worst) of 4 hosts | 7.3 ms (12.1) and 8.1 ms (10.3) | 8 and 12 ms: met in the median |
+| Untar as root, for each file | 47 ms (51) | 20 ms: **missed** |
+| [`bench tasks`](../docs/task-benchmark.md) on 1,200 mounts | 1,814 to 1,997 files/s, `open` p99 up to 96 ms | 20,000/s and 50 ms: **missed**; the leader is the limit |
+| Longest call at a leader's death while 1,200 tasks start | 0.62 to 0.68 s | 1 s: met |
+| Longest stall at a leader's death under 210 tasks/s and 24,000 nightly writes/s | 1.25 s | 1 s: **missed** |
+| A synced 4 KiB writer beside 8 streams of its mount, on 6 clusters | 28% (15%) of its rate alone | 33%: **missed** |
+
+### The procedure
+
+Start the servers with default settings. On each of 120
+client hosts, start one instance with `--clients 10 --open-files 209 --rate 500 --live-data 68MiB --duration 10m`, at least 30 s
+before the common start time. Then:
+
+| Second | Action |
+|---|---|
+| 0 | Two further hosts start instances with `--clients 50 --open-files 1040 --rate 250 --duration 205s` and `--clients 1 --open-files 20`. |
+| 164 to 184 | Drop all packets of the first. Its clients retain error reports. Cutting it off from the members alone would leave the forwarders. |
+| 177 | Send SIGKILL to the second instance and its worker. |
+| 180 | Drop all packets of the leader, and cut its power. Start it again at 210 s. |
+| 380 | Drop all packets of a data server that forwards, and stop it. Run `set-server-state NAME dead` once `status` shows it offline. |
+| 497 | Save `status --json`, because the next step resets its counters. |
+| 500 | Send SIGKILL to all members, and start them again. |
+
+`bench check-repairs` knows of none of the further hosts' faults, so it exits non-zero. Run it with all histories for the
+repair order, and with those of the 120 hosts for the causes of repairs.

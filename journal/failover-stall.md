@@ -70,7 +70,7 @@ Waiting for the third member is about a quarter of a commit: 1.6 of 7.6 ms on a 
 
 ## The full-size run
 
-[docs/scaling.md](../docs/scaling.md#ten-minutes-with-failures) has the figures. The power loss cost 1.04 s on the worst host, where the median
+[earlier-figures](earlier-figures.md#ten-minutes-with-failures) has the figures. The power loss cost 1.04 s on the worst host, where the median
 host had 2.8 s before. But the p99 of the whole run is **worse**, 4.5 s against 1.7 s, and so are the median host's stall and the FUSE rate. The
 machines differed, and the old commit did not run on these, so a regression is not excluded. The new leader used 3.8 to 4.5 cores, and the old ones 3.7 and 4.3.
 

@@ -77,7 +77,7 @@ batches (6e14cd6). There was no time to separate these.
 | A request in the leader | 35 ms | 14 to 22 ms |
 
 That run's binary was e7120dc with those changes, and read the constants of 6e14cd6 from a file. During its first 34 s the reply delay
-alternated between 0.5 and 2 ms, with no difference beyond the drift; then it was 1 ms. [docs/scaling.md](../docs/scaling.md#ten-minutes-with-failures) has the results.
+alternated between 0.5 and 2 ms, with no difference beyond the drift; then it was 1 ms. [earlier-figures](earlier-figures.md#ten-minutes-with-failures) has the results.
 
 - The rate held, but the p50 of 75 ms is twice that of the earlier run with 12 gateways, and near the 66 ms of gateways on DS hosts. The machines differed
   (an idle round trip of 3 ms against 2 ms), so how much dedicated gateways still gain is not known.

@@ -4,7 +4,7 @@
 
 The target is 60,000 saved 4 KiB writes/s from 1,200 clients on 215 virtual machines. The first trial saved 48,000/s
 with a growing queue. The data servers used half of their 2 cores, and the metadata server (MDS) leader 6.2 of 8. The
-single thread of the leader's network tunnel was at 94%. [docs/scaling.md](../docs/scaling.md#separate-machines) has the
+single thread of the leader's network tunnel was at 94%. [earlier-figures](earlier-figures.md#213-machines-second-release) has the
 final figures.
 
 ## First attempts
