@@ -76,7 +76,8 @@ func startSharedHost(t *testing.T, cluster *harness.Cluster) (stop func()) {
 func checkTop(t *testing.T, cluster *harness.Cluster) {
 	var usage admin.Usage
 	userByUID := map[uint32]admin.UserUsage{}
-	harness.WaitUntil(t, "a sample has both users and the lock's waiter", func() bool {
+	// A sample that began before startSharedHost returned includes the read with which the writer fetched its layout.
+	harness.WaitUntil(t, "a sample has both users and the lock's waiter, and no read of the writer", func() bool {
 		usage = admin.Usage{}
 		require.NoError(t, json.Unmarshal([]byte(runCommand(t, cluster, "top", "--json")), &usage))
 		clear(userByUID)
@@ -84,12 +85,11 @@ func checkTop(t *testing.T, cluster *harness.Cluster) {
 			userByUID[user.UID] = user
 		}
 		writer := userByUID[writerUID]
-		return writer.WrittenBytesPerSecond > 0 && writer.Metadata.OperationsPerSecond > 0 && userByUID[readerUID].ReadBytesPerSecond > 0 &&
-			len(usage.Locks) == 1 && usage.Locks[0].WaiterCount == 1 && usage.MissingServerCount == 0
+		return writer.WrittenBytesPerSecond > 0 && writer.ReadBytesPerSecond == 0 && writer.Metadata.OperationsPerSecond > 0 &&
+			userByUID[readerUID].ReadBytesPerSecond > 0 && len(usage.Locks) == 1 && usage.Locks[0].WaiterCount == 1 && usage.MissingServerCount == 0
 	})
 	writer := userByUID[writerUID]
 	require.InEpsilon(t, writeSize, writer.WrittenBytesPerSecond/writer.Data.OperationsPerSecond, 1e-9)
-	require.Zero(t, writer.ReadBytesPerSecond)
 	require.Positive(t, writer.Metadata.MeanLatencyMS)
 	require.Positive(t, writer.Data.MeanLatencyMS)
 	require.Equal(t, sharedHostName, writer.BusiestClient)
