@@ -756,6 +756,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Two mutants failed with other symptoms than their own](starved-mutants-fail-differently.md)
 - [Reviews of fault tests that changed after a failure](test-change-reviews.md)
 - [Bounding the load of the tests](test-load.md)
+- [A stopped local cluster lost its ports](stopped-cluster-loses-ports.md)
 - [Torn appends in 20 million simulated schedules](torn-appends-in-long-simulation.md)
 - [The write-back in the simulation](write-back-simulation.md)
 
