@@ -256,7 +256,7 @@ still fails without its fix. The marker of `linux/concurrent-writers-exceed-quot
 
 ## Changes since ca1c134a
 
-A reviewer who wrote none of them read every removed line of the tests, and ran the doubtful cases again in their old form.
+An independent review read every removed line of the tests, and ran the doubtful cases again in their old form.
 
 | Test | Verdict | State |
 |---|---|---|
