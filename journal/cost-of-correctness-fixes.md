@@ -131,3 +131,13 @@ The third release's quietest run with a restart on tmpfs had a p99 of 541 ms and
 
 SQLite's small transactions are about 30% slower. The cause was not profiled. Against the [second release's figures](earlier-figures.md#small-files), which were not measured
 again, untar and `rm -rf` take 1.7 and 1.9 times as long, while CephFS's times are unchanged. The third release already had that cost.
+
+### Overload and sustained load, at 78df77bd
+
+The third release did not run. The three turns waited for the host's processors for 1,532, 1,001 and 974 s, so the rates say little about the capacity. The logs were not kept.
+
+| Run | Saved writes/s | Stolen CPU time, % | Failed check |
+|---|---|---|---|
+| tmpfs, 340,000/s for 60 s | 28,317; 32,328; 41,368 | Not recorded | In the third, the MDS term went from 1 to 4. |
+| Disk, 60,000/s for 20 s | 14,178; 47,381; 39,458 | 48; 11; 18 | None |
+| Disk, 50,000/s for 3 minutes | 42,598 | 8 | 12 files were repaired without a cause. |

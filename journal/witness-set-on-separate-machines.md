@@ -29,7 +29,7 @@ The scripts were rehearsed on one machine with 11 DS and 8 clients.
 Commit ece3c1c8 ran twice, and the machines were held for about 9 minutes. [docs/scaling.md](../docs/scaling.md#separate-machines) has the tables.
 
 **The first half of the question is answered: no byte was lost.** Each final check read 27,432 files on every mirror, and 40,912 and 13,428 more were checked before their deletion.
-After the first power loss, the new leader replayed 2 log entries from the witnesses. No process panicked, and no intent went unreclaimed in the five failovers whose counters were saved.
+After the first power loss, the new leader replayed 2 log entries from the witnesses. No process panicked, and no intent went unreclaimed in the four failovers whose counters were saved.
 
 **The second half is not.** The busiest files' queues grew from the first second, so the longest stall measures the length of the run, not a failure.
 
@@ -45,7 +45,7 @@ After the first power loss, the new leader replayed 2 log entries from the witne
 
 ## Wrong guesses
 
-- **Two thirds of a core suffice for a DS that shares a tunnel.** The DS hosts were 15 to 34% idle inside, but 95% and more busy as their hypervisor counts. The tunnel took about as much CPU time as three to four DS.
+- **Two thirds of a core suffice for a DS that shares a tunnel.** The DS hosts were 15 to 34% idle inside, but the busiest were 95 to 99% busy as their hypervisor counts. The tunnel's process alone took as much CPU time as two DS.
 - **Half the rate has headroom.** The second run was planned as a short test of the power loss, and was extended to measure the stalls at 30,000/s. Its median write still took 112 ms, and the queues still grew.
   Every client writes to every host, so one slow host probably delays some of each client's files. The second release's median was 51 ms at that rate, on 213 other machines.
   The releases did not run on the same machines, so a regression is not excluded. On one machine this version has a lower median than the third release.
