@@ -1,7 +1,7 @@
 # The check of the fourth release
 
-An independent tester ran the checker and the simulation with new seeds, opened the data of the three earlier releases, upgraded under load,
-and installed the program. Every run is listed, and no seed was repeated to get a pass. All runs shared 32 cores with other tests.
+This independent check ran the checker and the simulation with new seeds, opened the data of the three earlier releases, upgraded under load,
+and installed the program. Every run is listed, and no seed was repeated to get a pass. The runs shared 32 cores with other tests, at load averages of up to 590.
 
 ## The checker and the simulation
 
@@ -9,7 +9,7 @@ Each checker run had 120 s of faults. The runs alternate between 1 and 3 members
 
 - **Go:** 200 clients and all faults. One run in ten each had hybrid stores, TLS, three failure domains or the default timeouts.
 - **FUSE:** 30 clients and two mounts, with kills and pauses of single servers, under a lease of 4 s or 15 s.
-- **Linux:** two guests and all faults. Odd seeds were relayed and even ones direct, and half of each ran the jobs.
+- **Linux:** two guests and all faults. Odd seeds were relayed and even ones direct, and about half of each ran the jobs.
 
 | Commit | Run | Seeds | Result |
 |---|---|---|---|
@@ -21,6 +21,25 @@ Each checker run had 120 s of faults. The runs alternate between 1 and 3 members
 | 32400054 | Go | 87011, 87014, 87015, 87017, 87018, 87020 | 6 of 6 passed. |
 | | Linux | 87204, 87206 | **87206 failed.** |
 | | Simulation, 60,000 schedules with clones | From 97100001 | All passed. |
+| | Simulation, 1,006,500 schedules | From 97200001 | All passed. |
+| 08078729 | Go | 88001 to 88008 | 8 of 8 passed. |
+| | FUSE | 88101 to 88109 | 9 of 9 passed. |
+| | Linux | 88201 to 88205 | 5 of 5 passed. |
+| | Simulation, 244,000 schedules | From 98000001 | All passed. |
+| c848194f | Go | 88013 to 88024 | 12 of 12 passed. |
+| | FUSE | 88111 | Passed |
+| | Linux | 88211 to 88215 | 5 of 5 passed. |
+| | Simulation, 1,006,500 schedules | From 99000001 | **3 failed**, with `read data stays`. |
+
+08078729 and c848194f have the same code, so 20 runs through Go, 10 through FUSE and 10 through Linux passed on it. Other runs at 08078729 were killed to free the
+machine, and had reported no violation: seeds 88009 to 88012, 88110 and 88206 to 88210, the rest of that simulation, and one upgrade.
+
+### Unsaved overwrites that a reader had seen
+
+With `-workload 3`, seeds 99010007 and 99101320 fail, and so does 99048344 with `-lose-source`. In each, a reader saw an unsaved overwrite, and a later read
+did not. Before that, a client died and a mirror was wiped or had a damaged block. The check reported no loss of saved data.
+That resembles the [limit](../docs/known-issues.md#unsaved-writes-and-deleted-files) for an overwrite that has reached only one mirror, but the model does not accept these cases.
+In 99101320, the block that changed is not the damaged one. **Whether the model or the product is wrong is not established.**
 
 ### A clone after a truncate that is not yet durable
 
@@ -28,7 +47,7 @@ Seeds 97100846, 97101062 and 97103874 reported that a clone had zeros in place o
 a few milliseconds before the clone. The check took the size from the MDS's memory, but the truncates from its durable log.
 
 The product is right: the clone's record follows the truncate in the same log, so no crash keeps the clone without it. The check now takes both from memory,
-and a second reader found it as strict. A mutant that clones from every mirror fails 82 of 1,000 schedules, before and after the change.
+and an independent review found it as strict. A mutant that clones from every mirror fails 82 of 1,000 schedules, before and after the change.
 Three other mutants of `PlanClone` pass those 1,000 schedules, before and after: without the wait for undecided writes, without that for a
 pending truncate, and with unfenced mirrors as sources.
 
@@ -60,11 +79,12 @@ in some runs so did one on a Linux mount with `sync`. There was no gateway, and 
 The package was built in a clone and extracted, and `go install ...@latest` fetched a local bare repository. As an unprivileged user, each program then ran
 `bench nightly` outside the checkout, and a third ran the README's `mirrorfs` commands with another directory. The package's scripts and systemd did not run.
 
-| Check | At 0722ba02 or 32400054 |
-|---|---|
-| New disks and backups of the three releases | 4 of 4 passed. |
-| Upgrade under load | 4 of 4 passed, two of them with Linux. |
-| The Go examples of ca1c134a, in another module | They build, and the three runnable ones pass. |
-| Package, git URL and README | Passed |
+| Check | At 0722ba02 or 32400054 | At 08078729 or c848194f |
+|---|---|---|
+| All fixtures | Passed | Passed |
+| New disks and backups of the three releases | 4 of 4 passed. | 3 of 3 passed. |
+| Upgrade under load | 4 of 4 passed, two of them with Linux. | 2 of 2 passed, one with Linux. |
+| The Go examples of ca1c134a, in another module | They build, and the three runnable ones pass. | The same |
+| Package, git URL and README | Passed | Passed |
 
-One run of the disks and one of the installation stopped at a mistyped command in the tester's script, and were repeated.
+One run of the disks and one of the installation stopped at a mistyped command in the check's own script, and were repeated.
