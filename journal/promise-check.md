@@ -80,3 +80,24 @@ The original reproducers ran only as their copies in CI. At load averages of 150
 - `TestMountReconnectsFromPrivilegedPort` timed out in two runs, and a guest of `TestIOContinuesThroughDataServerFaults` did not boot in one.
 - `TestOtherHostReadsWhatCloseHasWritten/paused_then_mds_restart` once read the right content, but saw no CLOSE. The last write had ended during Linux's state recovery.
 - `TestPromisesHoldUnderRandomFaults` once got `ErrAppendInterrupted` after a call of 25 s. That resembles [the known stall](slow-client-loses-writes.md), but was not traced.
+
+## At e9bb39dd and 08078729
+
+An independent test recorded Go clients, FUSE mounts, a relayed Linux host and commands. Its faults were kills, pauses and partitions of servers and clients,
+power losses, old and empty disks, damaged blocks, drains and member changes. No product code has changed since 08078729.
+
+| Commit | Runs | Result |
+|---|---|---|
+| 08078729 | 21 under random faults and one of directed cases, with 1,171,609 calls and 937 faults | No violation. The checker found all 379 planted errors. It exempted 11 stale transfers of paused or cut-off mounts with `O_RDWR`, a listed limit, and 1,731 errors of cut-off, paused or killed clients. The command `wait` failed 11 times, which it counts but does not judge. |
+| e9bb39dd | A reclaim by 1,200 clients of 25,473 intents, with one member | All 1,527 held reports were filed, 525 about a changed mirror set were rejected and their files repaired, 22,606 clean files were left alone, and 1,493 copies were in order. |
+| | The same with three members | **No verdict**: the setup failed, because one file had no error report. It had passed at ea7f6813. A first attempt there reached its timeout. |
+| | Seven other runs | No violation |
+| Earlier commits | Shorter runs | **One violation**, at 32400054: a system call that read a mapping gave `EFAULT` after its mount had been cut off from the MDS for 5.6 s. The cause is unknown. |
+
+Servers that were changed to drop reports, accept outdated ones, revoke clean intents and copy before their evidence is durable gave violations of F1, F3, P3 and P2.
+A client that was changed to keep late writes passed one run and failed a second.
+
+| Result | Promises |
+|---|---|
+| Held | P1 to P5 and F1 to F3, at e9bb39dd. At 08078729: no stale reads or late writes, close-to-open, appends, truncating opens, locks, renames, mappings, identical mirrors, file identity, the fences of P2, old disks, member changes, health, snapshots and their restore, replicas, clones, the trash, quotas, ACLs, exports, TLS, host revocation and the audit log |
+| Not checked | Linux hosts with `linux-sync`, backups, gateways, the metrics and alerts, systemd, clock skew, the protocol, and most of `cp`. [The release check](release-check.md) covers upgrades and direct Linux hosts. |
