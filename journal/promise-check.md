@@ -84,7 +84,7 @@ The original reproducers ran only as their copies in CI. At load averages of 150
 ## At e9bb39dd and 08078729
 
 An independent test recorded Go clients, FUSE mounts, a relayed Linux host and commands. Its faults were kills, pauses and partitions of servers and clients,
-power losses, old and empty disks, damaged blocks, drains and member changes. No product code has changed since 08078729.
+power losses, old and empty disks, damaged blocks, drains and member changes. The only later change of the product is [a wait for a dead witness](undetected-metadata-rollbacks.md#a-running-witness-missed-its-retirement).
 
 | Commit | Runs | Result |
 |---|---|---|

@@ -50,3 +50,14 @@ Saved data must be readable after a crash of all nodes with one data server down
 
 With three domains, the first also needs the third to have learned nothing since T. The second would be prevented only if no change were
 ever acknowledged after the loss of a server, so that it could never be replaced. In both, the MDS stops when the missing server returns.
+
+## A running witness missed its retirement
+
+`mds/server-declared-dead-online-confirms-old-metadata` failed once in CI, and in 4 of 464 parallel runs. In one of the four, the old metadata was served.
+A set retires without its dead witnesses, so `set-server-state dead` could return before such a server, still running, had stored that entry.
+Stopped at once, it later confirmed the old image. The retirement now waits up to 1 s for it. An unlimited wait would block beside a hung server.
+A server that misses that second is like one that was down when it was declared dead, which is outside the fault model.
+`TestRunningWitnessThatIsDeclaredDeadStoresItsRetirement` fails without the wait. This change followed the [final check](promise-check.md).
+
+The other three failures, and probably that of CI, are safe: the old MDS replays the entry from that witness and then waits for the new one. The script
+requires the report of an old disk instead, so it still fails in that way, in 4 of 745 runs with the fix. None of them served old metadata, which at that rate proves little.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -23,11 +24,16 @@ type testWitnesses struct {
 	mutex      sync.Mutex
 	recordByID map[uint64]witness.Record
 	downIDs    []uint64
+	// slowID is that of a witness whose calls take 50 ms, or 0.
+	slowID atomic.Uint64
 	// storesOnlyBase makes them data servers of release ca1c134a.
 	storesOnlyBase bool
 }
 
 func (w *testWitnesses) mergeRecord(_ context.Context, target quorum.Witness, update witness.Record) (witness.Reply, error) {
+	if target.ID == w.slowID.Load() {
+		time.Sleep(50 * time.Millisecond)
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if slices.Contains(w.downIDs, target.ID) {
@@ -387,4 +393,15 @@ func TestMemberListsItsWitnessesWithoutACampaign(t *testing.T) {
 	witnesses, err := c.members[1].store.ListRequiredWitnesses(t.Context())
 	require.NoError(t, err)
 	require.Len(t, witnesses, 3)
+}
+
+func TestRunningWitnessThatIsDeclaredDeadStoresItsRetirement(t *testing.T) {
+	c := newTestCluster(t, 1)
+	_, leader := c.startAll()
+	setWitnesses(t, leader, 1, 2)
+	next, previousIndex := leader.GetWitnessConfig().Current, leader.GetCommittedIndex()
+	next.Witnesses = next.Witnesses[:1]
+	c.witnesses.slowID.Store(2)
+	require.NoError(t, leader.SetWitnesses(newTestContext(t), next, map[uint64]quorum.Loss{2: quorum.DeclaredDead}))
+	require.Greater(t, c.witnesses.getTail(2).GetLast().Index, previousIndex)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
@@ -16,6 +17,8 @@ const (
 	// witnessTimeout limits one call to a witness, which can include two syncs of its disk.
 	witnessTimeout    = 4 * time.Second
 	witnessRetryDelay = 25 * time.Millisecond
+	// deadWitnessTimeout limits the wait for a witness that was declared dead, but may still be running.
+	deadWitnessTimeout = time.Second
 
 	// witnessConfigKey holds the quorum.Config as JSON.
 	witnessConfigKey = minimumKey + "witness-config"
@@ -123,7 +126,7 @@ func (l *Leader) SetWitnesses(ctx context.Context, next quorum.Set, lossByID map
 	config := l.GetWitnessConfig()
 	if current := config.Current; !current.Equal(next) {
 		// This also creates the files of new witnesses before a commit waits for them.
-		if err := l.writeCommittedPosition(ctx, next, next.IsCommitQuorum); err != nil {
+		if err := l.writeCommittedPosition(ctx, next, next.IsCommitQuorum, nil); err != nil {
 			return err
 		}
 		config.Next = &next
@@ -131,7 +134,8 @@ func (l *Leader) SetWitnesses(ctx context.Context, next quorum.Set, lossByID map
 		if err := l.commitWitnessConfig(ctx, config); err != nil {
 			return err
 		}
-		if err := l.writeCommittedPosition(ctx, current, func(hasEntry quorum.Subset) bool { return current.CanRetire(next, hasEntry, lossByID) }); err != nil {
+		canRetire := func(hasEntry quorum.Subset) bool { return current.CanRetire(next, hasEntry, lossByID) }
+		if err := l.writeCommittedPosition(ctx, current, canRetire, lossByID); err != nil {
 			return err
 		}
 	}
@@ -159,7 +163,8 @@ func (l *Leader) commitWitnessConfig(ctx context.Context, config quorum.Config) 
 }
 
 // writeCommittedPosition sends the committed position to all of set, and returns once isEnough is true of those that have stored it.
-func (l *Leader) writeCommittedPosition(ctx context.Context, set quorum.Set, isEnough func(quorum.Subset) bool) error {
+// It also waits briefly for those that lossByID declares dead, because one that misses the position could confirm an older log.
+func (l *Leader) writeCommittedPosition(ctx context.Context, set quorum.Set, isEnough func(quorum.Subset) bool, lossByID map[uint64]quorum.Loss) error {
 	w := l.witnesses
 	tail := witness.Tail{Base: witness.Position{Term: l.term, Index: l.GetCommittedIndex()}}
 	type result struct {
@@ -181,6 +186,20 @@ func (l *Leader) writeCommittedPosition(ctx context.Context, set quorum.Set, isE
 		select {
 		case received := <-results:
 			hasStored[received.id], err = received.err == nil, errors.Join(err, received.err)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	isDeadAndPending := func(target quorum.Witness) bool {
+		_, hasResult := hasStored[target.ID]
+		return !hasResult && lossByID[target.ID] == quorum.DeclaredDead
+	}
+	for timeout := time.After(deadWitnessTimeout); slices.ContainsFunc(set.Witnesses, isDeadAndPending); {
+		select {
+		case received := <-results:
+			hasStored[received.id] = received.err == nil
+		case <-timeout:
+			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
