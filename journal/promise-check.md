@@ -93,6 +93,7 @@ power losses, old and empty disks, damaged blocks, drains and member changes. Th
 | | The same with three members | **No verdict**: the setup failed, because one file had no error report. It had passed at ea7f6813. A first attempt there reached its timeout. |
 | | Seven other runs | No violation |
 | 08078729 | All nine runs again, with both reclaims by 1,200 clients, 347,206 calls and 282 faults | No violation |
+| 1bf39e95 | All nine runs, with 539,996 calls and 284 faults | **One violation**: 5 s after a crash of all servers, `sendfile` through `O_RDWR` gave an earlier size and earlier bytes, on a mount that was neither paused nor cut off. The cause is unknown. |
 | Earlier commits | Shorter runs | **One violation**, at 32400054: a system call that read a mapping gave `EFAULT` after its mount had been cut off from the MDS for 5.6 s. The cause is unknown. |
 
 Servers that were changed to drop reports, accept outdated ones, revoke clean intents and copy before their evidence is durable gave violations of F1, F3, P3 and P2.
