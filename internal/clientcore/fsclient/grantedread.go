@@ -32,3 +32,13 @@ func (f *File) ReadForWrite(ctx context.Context, offset uint64, length int) ([]b
 		}
 	}
 }
+
+// ErrChanged is the result of File.WriteIfUnchanged after another client's change.
+var ErrChanged = errors.New("another client may have changed the file")
+
+// WriteIfUnchanged is WriteAtContext for data that depends on the file's content since GetRemoteChange returned
+// remoteChange. With ErrChanged, it may have written a prefix of data, which precedes the other client's change.
+func (f *File) WriteIfUnchanged(ctx context.Context, data []byte, offset, remoteChange uint64) error {
+	_, _, err := f.write(ctx, data, offset, writeMode{remoteChange: &remoteChange})
+	return f.wrapError("write", err)
+}

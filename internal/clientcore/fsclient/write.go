@@ -55,6 +55,8 @@ type writeMode struct {
 	isAppend bool
 	// requiresEnd gives ErrNotAtEnd unless the file ends at the given offset.
 	requiresEnd bool
+	// remoteChange, unless it is nil, gives ErrChanged if another client may have changed the file since GetRemoteChange returned it.
+	remoteChange *uint64
 }
 
 // write retains data for saving, and returns the offset after the last byte written.
@@ -95,6 +97,9 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 		}
 		if mode.requiresEnd && count == 0 && offset != s.getSize() {
 			return offset, 0, ErrNotAtEnd
+		}
+		if mode.remoteChange != nil && (!s.layouts.write.isVersionKnown || s.remoteChange != *mode.remoteChange) {
+			return offset, count, ErrChanged
 		}
 		remaining := data[count:]
 		if isAppend {

@@ -55,6 +55,8 @@ type pageContents struct {
 	// outdated holds the bytes that a write has changed since their page's last fill. The
 	// page is dropped before that write returns, so a later store must first fill it again.
 	outdated byteRangeSet
+	// refused holds those of them that a refused write has overwritten in the page only, together with any store.
+	refused byteRangeSet
 	// padding holds the bytes that the kernel may have zeroed since their page's last fill, because
 	// they were beyond its size. Their pages are dropped before sizes.valid includes them.
 	padding byteRangeSet
@@ -94,6 +96,23 @@ func (p *pageContents) markOutdated(r byteRange) {
 	}
 }
 
+// markRefused takes the bytes that the kernel has copied for a write, and that the file does not get. Only those in a filled page can replace a store.
+func (p *pageContents) markRefused(r byteRange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if r = r.intersect(byteRange{0, p.sizes.max}); r.start < r.end && p.mayBeFilledLocked(r) {
+		p.refused.addRange(r)
+	}
+}
+
+// takeRefused reports whether a refused write may have erased a store in the dirty pages of r.
+func (p *pageContents) takeRefused(r byteRange) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	defer p.refused.removeRange(r)
+	return len(p.refused.listOverlaps(r)) > 0
+}
+
 // beginFill precedes the read of the requested pages, because a write during the read
 // outdates them again. The kernel asks only after the write-back of their previous copies.
 // It returns the argument for endFill.
@@ -107,6 +126,7 @@ func (p *pageContents) beginFill(requested byteRange, remoteChange uint64) (minS
 	p.fills, p.unansweredFills = append(p.fills, requested), append(p.unansweredFills, requested)
 	p.filled.addRange(pages)
 	p.outdated.removeRange(pages)
+	p.refused.removeRange(pages)
 	p.padding.removeRange(pages)
 	if p.sizes.min < pages.end {
 		p.padding.addRange(byteRange{max(p.sizes.min, pages.start), pages.end})

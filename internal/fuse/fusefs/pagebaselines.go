@@ -1,0 +1,155 @@
+package fusefs
+
+import (
+	"bytes"
+	"container/list"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+)
+
+// The kernel writes a dirty page back whole, and does not tell which bytes were stored. The mount finds them by a
+// comparison with the page's baseline, which is its content at its latest fill or write-back.
+
+// maxBaselineBytes bounds the copies of all files. One file gets at most as much as remains free, so at most half.
+const maxBaselineBytes = 512 << 20
+
+// pageBaselines holds the baselines of a file while an open has O_RDWR. The zero value is empty.
+type pageBaselines struct {
+	mutex            sync.Mutex
+	baselineByOffset map[uint64]pageBaseline
+	// copies holds each *pageCopy, the oldest first. copiedBytes is the sum of their lengths.
+	copies      list.List
+	copiedBytes int64
+	// isIncomplete means that the kernel can have a page without a baseline.
+	isIncomplete bool
+}
+
+type pageBaseline struct {
+	digest uint64
+	// remoteChange is a result of File.GetRemoteChange that precedes the page's fill.
+	remoteChange uint64
+	// element belongs to pageBaselines.copies. It is nil for a page of zeros, and after the eviction of the copy.
+	element *list.Element
+}
+
+// pageCopy omits the final zeros of the page.
+type pageCopy struct {
+	offset  uint64
+	content []byte
+}
+
+func trimZeros(content []byte) []byte { return bytes.TrimRight(content, "\x00") }
+
+func computeDigest(page []byte) uint64 { return xxh3.Hash(trimZeros(page)) }
+
+// slicePage returns the page at offset from content, which starts at contentOffset and can end early.
+func slicePage(content []byte, contentOffset, offset uint64) []byte {
+	length := uint64(len(content))
+	return content[min(offset-contentOffset, length):min(offset-contentOffset+pageSize, length)]
+}
+
+// removeCopy requires the mutex. totalBytes is fileSystem.baselineBytes.
+func (b *pageBaselines) removeCopy(totalBytes *atomic.Int64, element *list.Element) {
+	if element == nil {
+		return
+	}
+	removed := b.copies.Remove(element).(*pageCopy)
+	b.copiedBytes -= int64(len(removed.content))
+	totalBytes.Add(-int64(len(removed.content)))
+	baseline := b.baselineByOffset[removed.offset]
+	baseline.element = nil
+	b.baselineByOffset[removed.offset] = baseline
+}
+
+// setBaseline requires the mutex.
+func (b *pageBaselines) setBaseline(totalBytes *atomic.Int64, offset uint64, page []byte, remoteChange uint64) {
+	if b.baselineByOffset == nil {
+		b.baselineByOffset = make(map[uint64]pageBaseline)
+	}
+	b.removeCopy(totalBytes, b.baselineByOffset[offset].element)
+	page = trimZeros(page)
+	baseline := pageBaseline{digest: computeDigest(page), remoteChange: remoteChange}
+	if len(page) > 0 {
+		baseline.element = b.copies.PushBack(&pageCopy{offset, bytes.Clone(page)})
+		b.copiedBytes += int64(len(page))
+		totalBytes.Add(int64(len(page)))
+	}
+	b.baselineByOffset[offset] = baseline
+	for b.copiedBytes > max(0, maxBaselineBytes-totalBytes.Load()) {
+		b.removeCopy(totalBytes, b.copies.Front())
+	}
+}
+
+// removeBaselines precedes a fill of pages.
+func (fs *fileSystem) removeBaselines(n *node, pages byteRange) {
+	b := &n.baselines
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for offset := pages.start; offset < pages.end && len(b.baselineByOffset) > 0; offset += pageSize {
+		b.removeCopy(&fs.baselineBytes, b.baselineByOffset[offset].element)
+		delete(b.baselineByOffset, offset)
+	}
+}
+
+// recordFill precedes the reply to a fill of pages, whose content ends early at the end of the file.
+func (fs *fileSystem) recordFill(n *node, pages byteRange, content []byte, remoteChange uint64) {
+	b := &n.baselines
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if n.readWriterCount.Load() == 0 {
+		b.isIncomplete = true
+		return
+	}
+	for offset := pages.start; offset < pages.end; offset += pageSize {
+		b.setBaseline(&fs.baselineBytes, offset, slicePage(content, pages.start, offset), remoteChange)
+	}
+}
+
+// recordWriteBack follows a write-back that the client has accepted. The pages can still lack other hosts' changes.
+func (fs *fileSystem) recordWriteBack(n *node, start uint64, content []byte) {
+	b := &n.baselines
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for offset := start; offset < start+uint64(len(content)); offset += pageSize {
+		b.setBaseline(&fs.baselineBytes, offset, slicePage(content, start, offset), b.baselineByOffset[offset].remoteChange)
+	}
+}
+
+// updateBaselines follows each change of n.readWriterCount. The revalidation for an open with O_RDWR then drops the pages without a baseline.
+func (fs *fileSystem) updateBaselines(n *node) {
+	b := &n.baselines
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if n.readWriterCount.Load() == 0 {
+		fs.baselineBytes.Add(-b.copiedBytes)
+		b.isIncomplete = b.isIncomplete || len(b.baselineByOffset) > 0
+		b.baselineByOffset, b.copiedBytes = nil, 0
+		b.copies.Init()
+	} else if b.isIncomplete {
+		b.isIncomplete = false
+		n.isStale.Store(true)
+	}
+}
+
+// getBaseline returns the zero value for an unknown page. content is valid if hasContent is true, and must not be modified.
+func (b *pageBaselines) getBaseline(offset uint64) (baseline pageBaseline, content []byte, hasContent bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if baseline = b.baselineByOffset[offset]; baseline.element != nil {
+		return baseline, baseline.element.Value.(*pageCopy).content, true
+	}
+	return baseline, nil, baseline.digest == computeDigest(nil)
+}
+
+// listChangedPages returns the pages whose baseline is unknown or differs from content, which ends early at the end of the file.
+func (b *pageBaselines) listChangedPages(pages byteRange, content []byte) []byteRange {
+	var changed byteRangeSet
+	for offset := pages.start; offset < pages.end; offset += pageSize {
+		if baseline, _, _ := b.getBaseline(offset); baseline.digest != computeDigest(slicePage(content, pages.start, offset)) {
+			changed.addRange(byteRange{offset, offset + pageSize})
+		}
+	}
+	return changed.listOverlaps(pages)
+}

@@ -1,0 +1,105 @@
+package fusefs
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
+)
+
+// maxSeparateWriteCount is the number of stored ranges above which one read and one write replace their separate writes.
+const maxSeparateWriteCount = 16
+
+// writtenPages is the content of a write-back. offset is a multiple of pageSize.
+type writtenPages struct {
+	offset  uint64
+	content []byte
+}
+
+func (w writtenPages) sliceRange(r byteRange) []byte {
+	return w.content[r.start-w.offset : r.end-w.offset]
+}
+
+// writeStores writes the bytes in r that differ from their baseline. It writes the others only with the value that the file has. It requires node.writeLock.
+func (f *openFile) writeStores(ctx context.Context, written writtenPages, r byteRange) error {
+	pages := r.expandToPages()
+	remoteChange := uint64(math.MaxUint64)
+	for offset := pages.start; offset < pages.end; offset += pageSize {
+		baseline, _, _ := f.node.baselines.getBaseline(offset)
+		remoteChange = min(remoteChange, baseline.remoteChange)
+	}
+	err := f.file.WriteIfUnchanged(ctx, written.sliceRange(r), r.start, remoteChange)
+	if !errors.Is(err, fsclient.ErrChanged) {
+		return err
+	}
+	stores, conflictErr := f.node.baselines.findStores(written, r, nil)
+	if conflictErr != nil || len(stores) > maxSeparateWriteCount {
+		remoteChange = f.file.GetRemoteChange()
+		// The separate writes need no read, so they also replace one that fails.
+		current, err := f.file.ReadForWrite(ctx, pages.start, int(pages.end-pages.start))
+		if err == nil && conflictErr != nil {
+			stores, conflictErr = f.node.baselines.findStores(written, r, current)
+		}
+		if err == nil && r.end <= pages.start+uint64(len(current)) {
+			merged := writtenPages{pages.start, current}
+			for _, stored := range stores {
+				copy(merged.sliceRange(stored), written.sliceRange(stored))
+			}
+			if err := f.file.WriteIfUnchanged(ctx, merged.sliceRange(r), r.start, remoteChange); !errors.Is(err, fsclient.ErrChanged) {
+				return errors.Join(err, conflictErr)
+			}
+		}
+	}
+	for _, stored := range stores {
+		if err := f.writeBeforeEnd(ctx, written, stored); err != nil {
+			return err
+		}
+	}
+	return conflictErr
+}
+
+// writeBeforeEnd leaves out the part of r beyond the end of the file, which would undo another host's truncate.
+func (f *openFile) writeBeforeEnd(ctx context.Context, written writtenPages, r byteRange) error {
+	size, err := f.file.GetSizeForWrite(ctx)
+	if err == nil && r.start < size {
+		_, err = f.file.WriteAtContext(ctx, written.sliceRange(r.intersect(byteRange{0, size})), int64(r.start))
+	}
+	return err
+}
+
+// findStores returns the ranges in r that differ from their baseline. current is the file's content of the pages of r. It replaces
+// an evicted copy that has its digest. Without either, the stores of that page are unknown, which gives an error beside the other ranges.
+func (b *pageBaselines) findStores(written writtenPages, r byteRange, current []byte) (stores []byteRange, err error) {
+	pages := r.expandToPages()
+	for offset := pages.start; offset < pages.end; offset += pageSize {
+		baseline, original, hasContent := b.getBaseline(offset)
+		if !hasContent {
+			original = slicePage(current, pages.start, offset)
+			if page := slicePage(written.content, written.offset, offset); computeDigest(original) != baseline.digest {
+				if computeDigest(page) != baseline.digest && !bytes.Equal(page, original) {
+					err = fmt.Errorf("another host has changed the page at offset %d, whose copy was evicted: %w", offset, syscall.EIO)
+				}
+				continue
+			}
+		}
+		compared := r.intersect(byteRange{offset, offset + pageSize})
+		for position := compared.start; position < compared.end; position++ {
+			var originalValue byte
+			if index := position - offset; index < uint64(len(original)) {
+				originalValue = original[index]
+			}
+			switch lastIndex := len(stores) - 1; {
+			case written.content[position-written.offset] == originalValue:
+			case lastIndex >= 0 && stores[lastIndex].end == position:
+				stores[lastIndex].end++
+			default:
+				stores = append(stores, byteRange{position, position + 1})
+			}
+		}
+	}
+	return stores, err
+}
