@@ -210,6 +210,11 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Deletions on an offline server did not prevent ENOSPC](stalled-deletion-gives-enospc.md)
 - [A transient read error destroyed intact blocks](transient-read-error-destroys-blocks.md)
 - [An unmounted disk was recreated below its mount point](unmounted-disk-is-recreated.md)
+- [A link replaced the page list of a segment](link-replaces-page-list.md)
+- [Trailing zeros hid an old hard disk](trailing-zeros-hide-old-disk.md)
+- [Snapshots prolonged the scrub](snapshots-prolong-scrub.md)
+- [A server with clones crashed after the loss of both indexes](lost-indexes-crash-server.md)
+- [The cleaning of many clones stopped their reads](many-clones-stall-cleaner.md)
 
 </details>
 

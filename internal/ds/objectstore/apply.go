@@ -48,9 +48,7 @@ func (s *Store) applyRecord(previous objectEntry, r *record, position location) 
 	}
 	dataStart := cmp.Or(r.extentStart, position)
 	if r.extentStart != 0 {
-		if err := s.claimExtent(r); err != nil {
-			return previous, err
-		}
+		s.claimExtent(r)
 	}
 	if r.link.kind == linkMovedBlocks {
 		return previous, s.applyBlockChanges(r, dataStart, nil)
@@ -190,7 +188,9 @@ func (s *Store) setPointers(id object.ID, blocks span, total *summary, getPointe
 
 		// The data blocks of a record are in one segment.
 		if first := getPointer(block); first.isStored() && !current.hasBlockInSegment(first.location.getSegment()) {
-			s.addSegmentPage(first.location.getSegment(), pageReference{id, number})
+			if err := s.addSegmentPage(first.location.getSegment(), pageReference{id, number}); err != nil {
+				return err
+			}
 		}
 		wasFragmented := current.isFragmented()
 		*total = total.subtract(current.summary)

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,8 @@ const (
 	// One step reads up to maxStepReadCount extents in parallel, and ends once it has maxStepBlocks blocks.
 	maxStepReadCount = 16
 	maxStepBlocks    = 4 << 20 / blockSize
+	// The move of a page group with many versions releases the family's lock after maxMoveLockDuration.
+	maxMoveLockDuration = 100 * time.Millisecond
 )
 
 // blockMove is a block that was live at pointer. content is unverified.
@@ -123,6 +126,10 @@ func compareBlockMoves(a, b blockMove) int {
 	return cmp.Or(cmp.Compare(a.block, b.block), cmp.Compare(a.pointer.location, b.pointer.location))
 }
 
+func compareBlockLocations(a, b blockMove) int {
+	return cmp.Compare(a.pointer.location, b.pointer.location)
+}
+
 // readBatch sets the content of each block.
 func (m *blockMover) readBatch(ctx context.Context, batch []pageMove) error {
 	var blocks []*blockMove
@@ -131,7 +138,7 @@ func (m *blockMover) readBatch(ctx context.Context, batch []pageMove) error {
 			blocks = append(blocks, &move.blocks[index])
 		}
 	}
-	slices.SortFunc(blocks, func(a, b *blockMove) int { return cmp.Compare(a.pointer.location, b.pointer.location) })
+	slices.SortFunc(blocks, func(a, b *blockMove) int { return compareBlockLocations(*a, *b) })
 	for len(blocks) > 0 {
 		segment := blocks[0].pointer.location.getSegment()
 		count := 1
@@ -210,37 +217,79 @@ func (m *blockMover) writeBatch(ctx context.Context, batch []pageMove) error {
 
 // commitMove rewrites those blocks of move whose pointers are unchanged.
 func (s *Store) commitMove(move pageMove) error {
+	var sharedFailures []blockFailure
+	for end := pageVersion(math.MaxUint32); ; {
+		next, failures, err := s.moveVersions(move, end)
+		if err != nil {
+			return err
+		}
+		if sharedFailures, end = append(sharedFailures, failures...), next; end == rootVersion {
+			break
+		}
+	}
+	slices.SortFunc(sharedFailures, func(a, b blockFailure) int { return cmp.Compare(a.location, b.location) })
+	return s.recordFamilyDamage(move.object, slices.Compact(sharedFailures))
+}
+
+// moveVersions is commitMove for the versions below end, newest first, during one hold of the lock. It returns the next end.
+func (s *Store) moveVersions(move pageMove, end pageVersion) (_ pageVersion, sharedFailures []blockFailure, _ error) {
 	o, err := s.lockRoot(move.object, lockExclusive)
 	if err != nil {
-		return err
+		return 0, nil, err
 	}
+	defer o.unlock()
 	group, err := s.loadPageGroup(move.pageReference)
-	hasSharedFailure := false
-	for versions := group.listVersions(); len(versions) > 0 && err == nil; versions = versions[1:] {
-		template := record{header: o.entry.header}
-		_, isListed := group.findVersion(versions[0])
-		if isListed {
-			template = record{link: link{kind: linkMovedBlocks, version: versions[0]}}
+	if err != nil {
+		return 0, nil, err
+	}
+	isShared, err := group.findSharedLocations()
+	if err != nil {
+		return 0, nil, err
+	}
+	deadline := time.Now().Add(maxMoveLockDuration)
+	for _, version := range group.listVersions() {
+		if version >= end {
+			continue
 		}
-		var failures []blockFailure
-		if failures, err = o.moveVersion(move, template); isListed {
-			hasSharedFailure = hasSharedFailure || len(failures) > 0
+		failures, err := o.moveVersion(move, group, version, isShared)
+		if _, isListed := group.findVersion(version); isListed {
+			sharedFailures = append(sharedFailures, failures...)
 		} else if err == nil {
 			_, err = o.markDamaged(failures)
 		}
+		if err != nil || time.Now().After(deadline) {
+			return version, sharedFailures, err
+		}
 	}
-	o.unlock()
-	if err == nil && hasSharedFailure {
-		return s.scrubPageGroup(move.pageReference)
-	}
-	return err
+	return rootVersion, sharedFailures, nil
 }
 
-// moveVersion rewrites the blocks of move to which the version template.link.version points, with copies of template.
-func (o *lockedObject) moveVersion(move pageMove, template record) (failures []blockFailure, _ error) {
-	current, err := o.store.getPageVersion(move.pageReference, template.link.version)
+// findSharedLocations returns the set of the locations to which several versions point.
+func (g *pageGroup) findSharedLocations() (map[location]bool, error) {
+	isShared := map[location]bool{}
+	for _, counted := range g.versions {
+		current, err := g.getPage(counted.version)
+		if err != nil {
+			return nil, err
+		}
+		for slot := range uint64(pageBlocks) {
+			occupied := current.getPointer(slot).getOccupiedLocation()
+			_, isSeen := isShared[occupied]
+			isShared[occupied] = isSeen
+		}
+	}
+	return isShared, nil
+}
+
+// moveVersion rewrites the blocks of move to which version points.
+func (o *lockedObject) moveVersion(move pageMove, group *pageGroup, version pageVersion, isShared map[location]bool) (failures []blockFailure, _ error) {
+	current, err := group.getPage(version)
 	if current == nil {
 		return nil, err
+	}
+	template := record{header: o.entry.header}
+	if _, isListed := group.findVersion(version); isListed {
+		template = record{link: link{kind: linkMovedBlocks, version: version}, group: group}
 	}
 	// A damaged block must not move: recovery would take its frame for a torn write.
 	var live []blockMove
@@ -266,10 +315,15 @@ func (o *lockedObject) moveVersion(move pageMove, template record) (failures []b
 		r := template
 		r.firstBlock, r.extentStart = live[0].block, live[0].destination
 		var parts [][]byte
+		hasSharedBlock := false
 		for isInRun := true; isInRun; live = live[1:] {
 			isInRun = len(live) > 1 && live[0].isFollowedBy(live[1])
 			r.checksums = append(r.checksums, live[0].pointer.checksum)
 			parts = append(parts, live[0].content)
+			hasSharedBlock = hasSharedBlock || isShared[live[0].pointer.location]
+		}
+		if r.link.kind == linkMovedBlocks && !hasSharedBlock {
+			r.link.span = span{r.firstBlock, r.firstBlock + uint64(len(parts))}
 		}
 		o.store.log.awaitQueueSpace()
 		if _, err := o.commitRecord(r, parts...); err != nil {

@@ -76,6 +76,9 @@ func (s *Store) stageCheckpoint(head location, sequence uint64) []segmentID {
 		s.index.setValue(makeHoleKey(segment), nil)
 	}
 	s.closePageLists(head.getSegment())
+	if s.isAudited.Load() {
+		s.index.setValue(indexKey{table: listAuditTable}, auditedHead(head))
+	}
 	s.index.setValue(indexKey{table: checkpointTable}, checkpointState{
 		store: s.superblock.id, head: head, sequence: sequence, objectCount: uint64(s.objectCount.Load()),
 		watermark: s.getWatermark(), serviceState: *s.serviceState.Load(),

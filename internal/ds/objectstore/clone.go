@@ -86,26 +86,13 @@ func (o *lockedObject) setFamily(root object.ID) error {
 	return o.replaceHeader(header)
 }
 
-// listMembers returns root and the other objects in its family. It searches all objects, because only damage leads here.
-func (s *Store) listMembers(root object.ID) ([]object.ID, error) {
-	ids := []object.ID{root}
-	isFamily, err := s.hasPageGroups(root)
-	if isFamily {
-		err = scanTable(s.index, objectTable, decodeObjectEntry, func(key indexKey, entry objectEntry) bool {
-			if entry.header.family == root && key.getObject() != root {
-				ids = append(ids, key.getObject())
-			}
-			return true
-		})
-	}
-	return ids, err
-}
-
-// scrubPageGroup is scrubPage for each object that can have a page of the group.
-func (s *Store) scrubPageGroup(reference pageReference) error {
-	ids, err := s.listMembers(reference.object)
-	for ; len(ids) > 0 && err == nil; ids = ids[1:] {
-		_, err = s.scrubPage(ids[0], reference.page)
-	}
-	return err
+// listFamilies returns the members of the selected families, without their roots. It searches all objects, because only damage leads here.
+func (s *Store) listFamilies(isSelected func(root object.ID) bool) (map[object.ID][]object.ID, error) {
+	membersByRoot := map[object.ID][]object.ID{}
+	return membersByRoot, scanTable(s.index, objectTable, decodeObjectEntry, func(key indexKey, entry objectEntry) bool {
+		if root := entry.header.getRoot(key.getObject()); root != key.getObject() && isSelected(root) {
+			membersByRoot[root] = append(membersByRoot[root], key.getObject())
+		}
+		return true
+	})
 }

@@ -176,8 +176,27 @@ func TestScrubReadsASharedPageOnce(t *testing.T) {
 	for range 2 {
 		_, bytesRead, err := store.Scrub(ScrubCursor{}, 10*pageBytes)
 		require.NoError(t, err)
-		require.EqualValues(t, pageBytes+blockSize, bytesRead)
+		require.EqualValues(t, pageBytes, bytesRead)
 	}
+}
+
+func TestScrubReadsEachBlockOfChangedClonesOnce(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	stopBackgroundTasks(store)
+	writeStable(t, store, objectA, 0, generateData(1, 3*pageBytes))
+	for index := range uint64(10) {
+		clone := object.ID{File: object.FileID(100 + index), Serial: 1}
+		cloneObject(t, store, objectA, clone, noTruncate)
+		writeStable(t, store, clone, index%5*pageBytes+index*blockSize, generateData(2+index, blockSize))
+	}
+	writeStable(t, store, objectB, 0, generateData(20, blockSize))
+	deleteObject(t, store, objectA)
+	reclaimAll(t, store)
+	next, bytesRead, err := store.Scrub(ScrubCursor{}, 100*pageBytes)
+	require.NoError(t, err)
+	require.Zero(t, next)
+	require.Equal(t, store.GetStatistics().LiveBytes, bytesRead)
 }
 
 func TestRefusedCloneChangesNothing(t *testing.T) {

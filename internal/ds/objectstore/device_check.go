@@ -42,17 +42,25 @@ func (s *Store) restoreIndex() (checkpointState, error) {
 	return checkpoint, errors.Join(err, backup.close())
 }
 
-// checkLatestExtent requests a device check unless the last block in an extent of tail is intact.
+// checkLatestExtent requests a device check unless the end of the extents of tail is intact.
+// Their last block reveals a missing file, and the last that is not zeros a short one.
 func (s *Store) checkLatestExtent(tail []tailFrame) error {
-	var latest blockPointer
+	var last, lastWithData blockPointer
 	for _, frame := range tail {
 		for _, r := range frame.records {
-			if last := len(r.checksums) - 1; r.extentStart > latest.location {
-				latest = blockPointer{r.extentStart + location(last), r.checksums[last]}
+			for index := 0; r.extentStart != 0 && index < len(r.checksums); index++ {
+				pointer := blockPointer{r.extentStart + location(index), r.checksums[index]}
+				if pointer.location > last.location {
+					last = pointer
+				}
+				if pointer.isBetterProbe(lastWithData) {
+					lastWithData = pointer
+				}
 			}
 		}
 	}
-	if latest.isStored() && s.readBlockVersion(latest, make([]byte, blockSize)) != nil {
+	content := make([]byte, blockSize)
+	if s.readBlockVersion(last, content) != nil || s.readBlockVersion(lastWithData, content) != nil {
 		return s.requestDeviceCheck()
 	}
 	return nil
@@ -82,7 +90,10 @@ func findLastSlowSegment(segments []segmentID) segmentID {
 }
 
 func (s *Store) checkDevices(usedSegments, existingSegments []segmentID) error {
-	membersByRoot := map[object.ID][]object.ID{}
+	membersByRoot, err := s.listFamilies(func(object.ID) bool { return true })
+	if err != nil {
+		return err
+	}
 	for _, segment := range usedSegments {
 		// An extent segment is complete before the file of the next but one exists.
 		if _, exists := slices.BinarySearch(existingSegments, segment); !exists || segment+1 >= findLastSlowSegment(existingSegments) {
@@ -106,10 +117,7 @@ func (s *Store) discardLostBlocks(segment segmentID, exists bool, membersByRoot 
 	pages, err := s.readPageList(segment)
 	for pages = pages.sortUnique(); len(pages) > 0 && err == nil; pages = pages[1:] {
 		root := pages[0].object
-		if membersByRoot[root] == nil {
-			membersByRoot[root], err = s.listMembers(root)
-		}
-		for _, id := range membersByRoot[root] {
+		for _, id := range append([]object.ID{root}, membersByRoot[root]...) {
 			err = errors.Join(err, s.discardPageBlocks(id, pages[0].page, isLost))
 		}
 	}

@@ -208,10 +208,9 @@ func (o *lockedObject) commitHybridRecord(r record, parts [][]byte) (location, e
 }
 
 // claimExtent accounts for the extent of r as replayFrame does for a frame.
-func (s *Store) claimExtent(r *record) error {
+func (s *Store) claimExtent(r *record) {
 	segment, end := r.extentStart.getSegment(), r.extentStart+location(len(r.checksums))
 	if usage, _ := s.space.getUsage(segment); uint64(usage.blockCount) < end.getBlock() {
 		s.space.extendSegment(end) // Only a replay gets here.
 	}
-	return s.openPageList(segment)
 }

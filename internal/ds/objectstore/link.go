@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -17,6 +18,7 @@ const (
 	linkBlocks
 	// linkMovedBlocks replaces the blocks of link.version with the record's data, in every version that points
 	// to them. The record's object is the root of the family. No content changes, and the record has no header.
+	// If link.span is not empty, no other version points to those blocks, which spares the search.
 	linkMovedBlocks
 )
 
@@ -75,8 +77,14 @@ func (s *Store) applyBlockLinks(r *record, total *summary) error {
 	if err != nil {
 		return err
 	}
-	group.markShared(linked.pointers...)
-	if err := group.setMemberPointers(r.object, r.link.span, total, linked.getPointer); err != nil {
+	// A rebuild without a usable reference can have lost the version, or some of its blocks.
+	getPointer := func(block uint64) blockPointer {
+		return cmp.Or(linked.getPointer(block), blockPointer{location: damagedLocation})
+	}
+	if linked != nil {
+		group.markShared(linked.pointers...)
+	}
+	if err := group.setMemberPointers(r.object, r.link.span, total, getPointer); err != nil || linked == nil {
 		return err
 	}
 	current, err := s.getObjectPage(r.object, r.header, group.page)
@@ -86,34 +94,64 @@ func (s *Store) applyBlockLinks(r *record, total *summary) error {
 	return group.replaceMemberPage(r.object, pageEntry{true, linked.summary, r.link.version}, total)
 }
 
-func (s *Store) applySharedMove(r *record, dataStart location) error {
-	group, err := s.loadPageGroup(pageReference{r.object, r.firstBlock / pageBlocks})
-	if err != nil {
-		return err
+func (s *Store) applySharedMove(r *record, dataStart location) (err error) {
+	group := r.group
+	if group == nil {
+		if group, err = s.loadPageGroup(pageReference{r.object, r.firstBlock / pageBlocks}); err != nil {
+			return err
+		}
 	}
 	named, err := group.getPage(r.link.version)
 	if err != nil {
 		return err
 	}
-	original := named.clone()
-	s.space.addLiveBlocks(dataStart.getSegment(), len(r.checksums))
-	if len(group.versions) > 1 {
-		group.markShared(blockPointer{location: dataStart + location(len(r.checksums)-1)})
+	// After a rebuild without a usable reference, the version can lack the moved blocks. They are then dead.
+	originals := make([]blockPointer, len(r.checksums))
+	for index, checksum := range r.checksums {
+		if pointer := named.getPointer(r.firstBlock + uint64(index)); pointer.isStored() && pointer.checksum == checksum {
+			originals[index] = pointer
+		}
 	}
-	for _, counted := range group.versions {
-		current, err := group.getPage(counted.version)
-		for index := 0; index < len(r.checksums) && err == nil; index++ {
-			block := r.firstBlock + uint64(index)
-			if current.getPointer(block) != original.getPointer(block) {
-				continue
+	versions := group.versions
+	if index, isListed := group.findVersion(r.link.version); !isListed {
+		return nil
+	} else if !r.link.span.isEmpty() {
+		versions = versions[index:][:1]
+	}
+	for index, original := range originals {
+		if original.isStored() {
+			if err := group.moveBlock(versions, r.firstBlock+uint64(index), original, dataStart+location(index)); err != nil {
+				return err
 			}
-			if current, err = group.getMutablePage(counted.version); err == nil {
-				err = group.setPointer(current, block, blockPointer{dataStart + location(index), r.checksums[index]})
+		}
+	}
+	return nil
+}
+
+// moveBlock makes those of versions that have original point to destination. No other version may have its location.
+func (g *pageGroup) moveBlock(versions []countedVersion, block uint64, original blockPointer, destination location) error {
+	moved := blockPointer{destination, original.checksum}
+	holderCount, isStillLive := 0, false
+	for _, counted := range versions {
+		current, err := g.getPage(counted.version)
+		if pointer := current.getPointer(block); err == nil && pointer == original {
+			if current, err = g.getMutablePage(counted.version); err == nil {
+				current.setPointer(block, moved)
+				holderCount++
 			}
+		} else if pointer.getOccupiedLocation() == original.location {
+			isStillLive = true // The member has marked it as unreadable.
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	if holderCount > 1 {
+		g.markShared(moved)
+	}
+	g.store.space.addLiveBlocks(destination.getSegment(), 1)
+	if !isStillLive {
+		g.store.space.addLiveBlocks(original.location.getSegment(), -1)
+	}
+	return g.store.addSegmentPage(destination.getSegment(), g.pageReference)
 }

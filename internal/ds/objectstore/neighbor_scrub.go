@@ -84,15 +84,10 @@ func (s *Store) scrubSegmentByIndex(ctx context.Context, segment segmentID) erro
 	for cursor := (ScrubCursor{}); ctx.Err() == nil; cursor.Offset += pageBytes {
 		var found bool
 		var err error
-		if cursor, found, err = s.findNextPage(cursor); !found {
+		if cursor, found, err = s.findNextPageGroup(cursor); !found {
 			return err
 		}
-		o, err := s.lockEntry(cursor.Object, lockShared)
-		if err != nil {
-			return err
-		}
-		o.unlock()
-		if _, err := s.scrubPageOfSegment(pageReference{o.entry.header.getRoot(o.id), cursor.Offset / pageBytes}, segment); err != nil {
+		if _, err := s.scrubPageOfSegment(cursor.getPage(), segment); err != nil {
 			return err
 		}
 	}
@@ -105,7 +100,7 @@ func (s *Store) scrubPageOfSegment(reference pageReference, segment segmentID) (
 	if len(blocks) == 0 {
 		return 0, err
 	}
-	if err := s.scrubPageGroup(reference); err != nil {
+	if _, err := s.scrubPageGroup(reference); err != nil {
 		return 0, err
 	}
 	blocks, err = s.listStoredBlocks(reference, segment.containsBlock)

@@ -230,7 +230,9 @@ func (g *pageGroup) releaseBlock(block uint64, pointer blockPointer) error {
 // setPointer changes a result of getMutablePage. The space map must already count the location of next.
 func (g *pageGroup) setPointer(current *page, block uint64, next blockPointer) error {
 	if next.isStored() && !current.hasBlockInSegment(next.location.getSegment()) {
-		g.store.addSegmentPage(next.location.getSegment(), g.pageReference)
+		if err := g.store.addSegmentPage(next.location.getSegment(), g.pageReference); err != nil {
+			return err
+		}
 	}
 	previous := current.setPointer(block, next)
 	if previous.getOccupiedLocation() == next.getOccupiedLocation() {

@@ -147,9 +147,7 @@ func (r *rebuilder) restoreSharedPointer(group *pageGroup, current *page, block 
 		} else if !isLive {
 			r.store.space.addLiveBlocks(segment, 1)
 		}
-		if err := r.store.resumePageList(segment); err != nil {
-			return err
-		}
+		r.store.closeOtherPageLists(segment)
 	}
 	return group.setPointer(current, block, pointer)
 }

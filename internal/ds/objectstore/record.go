@@ -65,6 +65,8 @@ type record struct {
 
 	// sequence is that of the record's frame, once it has one. It is not encoded.
 	sequence uint64
+	// group, unless it is nil, is the page group of a linkMovedBlocks, with the pages that earlier records have loaded. It is not encoded.
+	group *pageGroup
 	// skipsBlocks is set by reduceForRebuild. It is not encoded.
 	skipsBlocks bool
 }

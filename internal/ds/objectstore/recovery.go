@@ -60,6 +60,9 @@ func (s *Store) recoverLog() error {
 	if err != nil {
 		return err
 	}
+	if err := s.startAudit(checkpoint.head); err != nil {
+		return err
+	}
 	tail, err := s.readTail(checkpoint, segments)
 	if err != nil {
 		return err
@@ -104,7 +107,7 @@ func (s *Store) recoverLog() error {
 	}
 	for _, frame := range tail {
 		for _, suspect := range frame.suspects {
-			if err := s.scrubPageGroup(suspect); err != nil {
+			if _, err := s.scrubPageGroup(suspect); err != nil {
 				return err
 			}
 		}
@@ -270,9 +273,7 @@ func (s *Store) readTail(checkpoint checkpointState, segments []segmentID) ([]ta
 }
 
 func (s *Store) replayFrame(header *frameHeader) error {
-	if err := s.resumePageList(header.location.getSegment()); err != nil {
-		return err
-	}
+	s.closeOtherPageLists(header.location.getSegment())
 	s.space.extendSegment(header.location + location(header.countBlocks()))
 	dataStart := header.location + 1
 	for i := range header.records {

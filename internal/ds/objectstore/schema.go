@@ -23,6 +23,8 @@ const (
 	garbageTable table = 'g'
 	// holeTable: segment -> holeCount.
 	holeTable table = 'h'
+	// listAuditTable: no key fields -> auditedHead.
+	listAuditTable table = 'k'
 	// pageListTable: segment -> pageList.
 	pageListTable table = 'l'
 	// objectTable: object -> objectEntry.

@@ -7,11 +7,13 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// ScrubCursor is a position in a pass over all blocks. The zero ScrubCursor is the start.
+// ScrubCursor is a position in a pass over all blocks. The root of a family stands for all its members. The zero ScrubCursor is the start.
 type ScrubCursor struct {
 	Object object.ID
 	Offset uint64
 }
+
+func (c ScrubCursor) getPage() pageReference { return pageReference{c.Object, c.Offset / pageBytes} }
 
 // scrubBounds keeps new data from extending a pass. File IDs and lengths
 // can grow faster than the cursor, which would then never return to the start.
@@ -21,47 +23,6 @@ type scrubBounds struct {
 	lastFile object.FileID
 	// objectEnd has the length that the cursor's object had when the cursor entered it.
 	objectEnd ScrubCursor
-	// verifiedPages has the pages of this pass to which several clones refer.
-	verifiedPages map[indexKey]summary
-}
-
-// maxVerifiedPageCount limits scrubBounds.verifiedPages to about 32 MiB.
-const maxVerifiedPageCount = 1 << 18
-
-// scrubPageOnce is scrubPage that skips a shared page which this pass has verified. Once
-// verifiedPages is full it counts a part of each read instead, so that clones do not prolong a pass.
-func (s *Store) scrubPageOnce(id object.ID, number uint64) (countedBytes uint64, _ error) {
-	key, entry, referenceCount, err := s.describeSharing(id, number)
-	if err != nil {
-		return 0, err
-	}
-	verified := s.scrubBounds.verifiedPages
-	if earlier, isFound := verified[key]; isFound && earlier == entry.summary {
-		return blockSize, nil
-	}
-	bytesRead, err := s.scrubPage(id, number)
-	if err == nil && referenceCount > 1 && len(verified) < maxVerifiedPageCount {
-		verified[key] = entry.summary
-		return bytesRead, nil
-	}
-	return bytesRead / referenceCount, err
-}
-
-// describeSharing returns the zero key for an object without a family.
-func (s *Store) describeSharing(id object.ID, number uint64) (key indexKey, entry pageEntry, referenceCount uint64, _ error) {
-	o, err := s.lockObject(id, lockShared)
-	if err != nil {
-		return key, entry, 0, err
-	}
-	defer o.unlock()
-	if !o.entry.header.hasFamily() {
-		return key, entry, 1, nil
-	}
-	if entry, err = s.getPageEntry(id, number); err != nil {
-		return key, entry, 0, err
-	}
-	group, err := s.loadPageGroup(pageReference{o.entry.header.family, number})
-	return makeVersionKey(group.pageReference, entry.version), entry, group.getReferenceCount(entry.version), err
 }
 
 // Scrub verifies about maxBytes of blocks from cursor on, bypassing the page cache, and durably
@@ -74,10 +35,10 @@ func (s *Store) Scrub(cursor ScrubCursor, maxBytes uint64) (next ScrubCursor, by
 		if err != nil {
 			return cursor, 0, err
 		}
-		*bounds = scrubBounds{isSet: true, lastFile: lastFile, verifiedPages: map[indexKey]summary{}}
+		*bounds = scrubBounds{isSet: true, lastFile: lastFile}
 	}
 	for {
-		next, found, err := s.findNextPage(cursor)
+		next, found, err := s.findNextPageGroup(cursor)
 		if !found {
 			return next, bytesRead, err
 		}
@@ -85,17 +46,17 @@ func (s *Store) Scrub(cursor ScrubCursor, maxBytes uint64) (next ScrubCursor, by
 			return ScrubCursor{}, bytesRead, nil
 		}
 		if next.Object != bounds.objectEnd.Object {
-			info, err := s.GetInfo(next.Object)
+			length, err := s.measureFamily(next.Object)
 			if err != nil {
 				return cursor, bytesRead, err
 			}
-			bounds.objectEnd = ScrubCursor{Object: next.Object, Offset: info.Status.Length}
+			bounds.objectEnd = ScrubCursor{Object: next.Object, Offset: length}
 		}
 		if next.Offset >= bounds.objectEnd.Offset {
 			cursor = ScrubCursor{Object: next.Object, Offset: math.MaxUint64}
 			continue
 		}
-		pageBytesRead, err := s.scrubPageOnce(next.Object, next.Offset/pageBytes)
+		pageBytesRead, err := s.scrubPageGroup(next.getPage())
 		cursor = ScrubCursor{Object: next.Object, Offset: next.Offset + pageBytes}
 		if bytesRead += pageBytesRead; bytesRead >= maxBytes || err != nil {
 			return cursor, bytesRead, err
@@ -107,7 +68,7 @@ func (s *Store) Scrub(cursor ScrubCursor, maxBytes uint64) (next ScrubCursor, by
 func (s *Store) findLastFile() (last object.FileID, err error) {
 	for bit := object.FileID(1 << 63); bit != 0 && err == nil; bit >>= 1 {
 		var found bool
-		if _, found, err = s.findNextPage(ScrubCursor{Object: object.ID{File: last | bit}}); found {
+		if _, found, err = s.findNextPageGroup(ScrubCursor{Object: object.ID{File: last | bit}}); found {
 			last |= bit
 		}
 	}
@@ -147,17 +108,23 @@ func (s *Store) scrubPage(id object.ID, number uint64) (bytesRead uint64, err er
 	current, err := o.getPage(number)
 	var failures []blockFailure
 	if current != nil && err == nil && o.entry.header.Presence == fencing.Present {
-		buffer := getFrameBuffer()
-		defer frameBufferPool.Put(buffer)
-		failures, err = s.readPageBlocks(current, number*pageBlocks, buffer[:len(current.pointers)*blockSize],
-			func(start location, extent []byte) error {
-				bytesRead += uint64(len(extent))
-				return s.files.readDirect(start, extent)
-			})
+		bytesRead, failures, err = s.verifyPage(current, number)
 	}
 	o.unlock()
 	if len(failures) > 0 {
 		_, err = s.recordDamage(id, failures)
 	}
 	return bytesRead, err
+}
+
+// verifyPage reads the blocks of current from the disk. The caller holds their lock.
+func (s *Store) verifyPage(current *page, number uint64) (bytesRead uint64, _ []blockFailure, _ error) {
+	buffer := getFrameBuffer()
+	defer frameBufferPool.Put(buffer)
+	failures, err := s.readPageBlocks(current, number*pageBlocks, buffer[:len(current.pointers)*blockSize],
+		func(start location, extent []byte) error {
+			bytesRead += uint64(len(extent))
+			return s.files.readDirect(start, extent)
+		})
+	return bytesRead, failures, err
 }

@@ -47,47 +47,40 @@ func decodePageList(d *decoder) (list pageList) {
 
 // openPageLists holds the lists of the segments that still receive records, so that a write never reads one from the disk.
 //
-// The lists let the cleaner find live blocks without reading the segment. They are only a hint: a
-// segment of the first release has none, and the cleaner then reads its frame headers.
+// The lists let the cleaner find live blocks without reading the segment. A store with one device can fall back
+// on the frame headers. An extent segment has none, so the lists of a hybrid store must be complete.
 type openPageLists struct {
 	mutex         sync.Mutex
 	listBySegment map[segmentID]pageList
 }
 
-// addSegmentPage records that a page has a block in segment. The caller holds s.changeGate.
-func (s *Store) addSegmentPage(segment segmentID, reference pageReference) {
+// addSegmentPage records that a page has a block in segment. A link can name any earlier segment. The caller holds s.changeGate.
+func (s *Store) addSegmentPage(segment segmentID, reference pageReference) (err error) {
 	open := &s.pageLists
 	open.mutex.Lock()
 	defer open.mutex.Unlock()
+	list, isOpen := open.listBySegment[segment]
+	if !isOpen {
+		if list, err = s.readPageList(segment); err != nil || slices.Contains(list, reference) {
+			return err
+		}
+	} else if list[len(list)-1] == reference {
+		return nil
+	}
 	if open.listBySegment == nil {
 		open.listBySegment = map[segmentID]pageList{}
 	}
 	// An append changes no element of the shorter list that a snapshot may hold.
-	open.listBySegment[segment] = append(open.listBySegment[segment], reference)
+	open.listBySegment[segment] = append(list, reference)
 	s.index.setValue(makePageListKey(segment), open.listBySegment[segment])
+	return nil
 }
 
-// resumePageList lets a replay, which visits the segments in order, extend the stored list of segment.
-func (s *Store) resumePageList(segment segmentID) error {
-	if _, isOpen := s.pageLists.listBySegment[segment]; isOpen {
-		return nil
+// closeOtherPageLists bounds the memory of a replay, which visits the segments in order.
+func (s *Store) closeOtherPageLists(segment segmentID) {
+	if _, isOpen := s.pageLists.listBySegment[segment]; !isOpen {
+		clear(s.pageLists.listBySegment)
 	}
-	clear(s.pageLists.listBySegment)
-	return s.openPageList(segment)
-}
-
-// openPageList lets addSegmentPage extend the stored list of segment. The caller holds s.changeGate.
-func (s *Store) openPageList(segment segmentID) (err error) {
-	open := &s.pageLists
-	open.mutex.Lock()
-	defer open.mutex.Unlock()
-	if open.listBySegment == nil {
-		open.listBySegment = map[segmentID]pageList{}
-	}
-	if _, isOpen := open.listBySegment[segment]; !isOpen {
-		open.listBySegment[segment], err = s.readPageList(segment)
-	}
-	return err
 }
 
 // closePageLists forgets the lists before segment head. The caller holds s.changeGate exclusively.

@@ -107,6 +107,10 @@ type Store struct {
 	initialBackupSequence uint64
 	// isRolledBack is true while the file rollbackMarkerName exists.
 	isRolledBack atomic.Bool
+	// isAudited means that the audit of a hybrid store has ended; see list_audit.go.
+	isAudited atomic.Bool
+	// auditPages has the pages that runAudit must read.
+	auditPages pageList
 	// hasPunchFailed ends the use of holes, which the file system may not support.
 	hasPunchFailed atomic.Bool
 	// reserveBytes is the size of the reserve file. After Open, only runCheckpoints uses it.
@@ -196,6 +200,7 @@ func recoverStore(config *Config) (*Store, error) {
 	s.background.Go(func() { s.runConfirmations(ctx) })
 	s.background.Go(func() { s.runNeighborScrubs(ctx) })
 	s.background.Go(func() { s.runUnreadableRetries(ctx) })
+	s.background.Go(func() { s.runAudit(ctx) })
 	return s, nil
 }
 

@@ -18,8 +18,8 @@ import (
 
 const (
 	// formatVersion covers the superblock, the log and the index schema.
-	formatVersion = 5
-	// firstFormatVersion has no unreadable blocks. Before version 5, no header has a prefix.
+	formatVersion = 6
+	// firstFormatVersion has no unreadable blocks. Before version 5, no header has a prefix. Before version 6, there is no listAuditTable.
 	firstFormatVersion = 3
 	superblockName     = "superblock"
 	// superblockCopyName has the superblock of the last start, and replaces one that is damaged.
