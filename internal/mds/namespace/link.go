@@ -170,6 +170,7 @@ func (t *transaction) detachFile(directory, file *Inode, entry *Entry) {
 	cookie := entry.Cookie
 	directory.entryCount--
 	file.NameRemovalCount++
+	t.removedNames = append(t.removedNames, removedName{Location{directory.ID, entry.Name}, TypedID{file.ID, file.Type}})
 	if file.Type == TypeDirectory {
 		directory.LinkCount--
 	}

@@ -71,18 +71,19 @@ type Namespace struct {
 	defaultMirrorCount uint32
 	hashSeed           uint64
 	// hashBitCount is the width of a name hash. Tests lower it to force collisions.
-	hashBitCount uint
-	cache        inodeCache
-	buckets      bucketCache
-	names        atomic.Pointer[nameFilter]
-	clock        clock
-	fileCounter  *metastore.Counter
-	quotas       quotaTable
-	trash        trashTable
-	audit        auditTable
-	renames      renameLog
-	invalidate   atomic.Pointer[InvalidateFunc]
-	snapshots    atomic.Pointer[snapshotTable]
+	hashBitCount      uint
+	cache             inodeCache
+	buckets           bucketCache
+	names             atomic.Pointer[nameFilter]
+	clock             clock
+	fileCounter       *metastore.Counter
+	quotas            quotaTable
+	trash             trashTable
+	audit             auditTable
+	renames           renameLog
+	invalidate        atomic.Pointer[InvalidateFunc]
+	reportNameRemoval atomic.Pointer[NameRemovalFunc]
+	snapshots         atomic.Pointer[snapshotTable]
 	// deferredOrphans has the keys that TakeDeferredOrphans returns.
 	deferredOrphans sync.Map
 	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the

@@ -31,6 +31,7 @@ type transaction struct {
 	// writtenBuckets is published after the submission.
 	writtenBuckets  []*bucket
 	changedSubjects []coherence.Subject
+	removedNames    []removedName
 
 	fileBuffer   [maxLockedInodes]object.FileID
 	memberBuffer [maxLockedInodes]member
@@ -117,6 +118,7 @@ func (t *transaction) unpinMembers() {
 		t.members[i].node = nil
 	}
 	clear(t.writtenBuckets)
+	t.removedNames = t.removedNames[:0]
 	t.namespace, t.batch, t.writtenBuckets = nil, nil, t.writtenBuckets[:0]
 	transactionPool.Put(t)
 }
@@ -223,4 +225,5 @@ func (t *transaction) commit(hook BatchHook, file object.FileID) {
 	for _, written := range t.writtenBuckets {
 		t.namespace.publishBucket(written)
 	}
+	t.reportRemovedNames()
 }

@@ -27,9 +27,15 @@ func (c *compound) recordNewName(location namespace.Location) {
 	c.recordObservation(location)
 }
 
+// recordNameRemoval attributes a removal to no client, as is right for an operator's command: every Linux host may still cache the name.
+func (s *Server) recordNameRemoval(location namespace.Location, file namespace.TypedID) {
+	s.nameHistory.RecordRemoval(time.Now(), 0, location, file)
+}
+
+// recordRemoval follows the recordNameRemoval that the compound has caused.
 func (c *compound) recordRemoval(location namespace.Location, file namespace.TypedID) {
 	if file.ID != 0 {
-		c.nameHistory.RecordRemoval(time.Now(), c.client, location, file)
+		c.nameHistory.RecordRemover(c.client, location, file)
 	}
 }
 
@@ -51,7 +57,7 @@ func (c *compound) getExpectedType(location namespace.Location) (namespace.FileT
 		return namespace.AnyType, nil
 	}
 	inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name)
-	if err == nil && (c.nameHistory.MayExpectOtherType(c.client, location, inode.Type) || c.nameHistory.MayTrustEarlierTerm(c.client, location)) {
+	if err == nil && (c.nameHistory.MayExpectOtherType(c.client, location, inode.Type) || c.nameHistory.MayTrustUnknownRemoval(c.client, location, inode.Type)) {
 		err = nfs4.ErrStale
 	}
 	return inode.Type, err
@@ -75,12 +81,10 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 		Client: o.client, File: inode.ID, ArrivalTime: o.startTime, PrecedingRefusal: o.precedingRefusal,
 		IsWrite: o.request.Access&openstate.ShareWrite != 0, IsUnlinked: isUnlinked, IsOpen: heldAccess != 0,
 	}
-	if attempt.IsWrite && !isUnlinked {
-		o.nameHistory.AddForgottenRemovals(inode)
-	}
+	o.nameHistory.AddForgottenRemovals(inode)
 	verdict := o.nameHistory.AwaitVerdict(&attempt)
 	if verdict == namecache.VerdictUnknown && isUnlinked {
-		return attempt.IsWrite && heldAccess&openstate.ShareWrite == 0
+		return true
 	}
 	return verdict == namecache.VerdictRefuse || !attempt.IsUnnamed && o.isCachedPathStale(inode.Parent, namecache.RefusalByHandle)
 }

@@ -126,6 +126,7 @@ func New(config Config) (*Server, error) {
 	}
 	s.pusher = cachelease.NewPusher(s.sendPushes, s.cacheLeases.GetRenewalTime)
 	config.Namespace.SetInvalidateFunc(s.cacheLeases.Invalidate)
+	config.Namespace.SetNameRemovalFunc(s.recordNameRemoval)
 	config.Sessions.SetStateKeeper(stateKeeper{s})
 	s.logFailure("uncharge files of expired opens", s.opens.UnchargeLoadedFiles())
 	return s, nil

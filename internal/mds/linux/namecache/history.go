@@ -39,7 +39,7 @@ var firstObservation = namespace.Location{Name: ListingName}
 type History struct {
 	mutex sync.Mutex
 	// Directories have their own map, so that a removal of many files evicts none.
-	directoryRemovals, otherRemovals *lru.Map[namespace.Location, nameRemoval]
+	directoryRemovals, otherRemovals removalTable
 	historyByFile                    *lru.Map[object.FileID, *fileHistory]
 	observationTimes                 *lru.Map[observation, time.Time]
 	precedingRefusals                *lru.Map[clientstate.Key, *RefusalRound]
@@ -47,15 +47,35 @@ type History struct {
 	refusedNameTimes *lru.Map[observation, time.Time]
 }
 
+// removalTable holds the latest removal of each recently removed name.
+type removalTable struct {
+	removalByLocation *lru.Map[namespace.Location, nameRemoval]
+	// forgottenTime is the time of the latest removal that has been evicted.
+	forgottenTime time.Time
+}
+
+func newRemovalTable() removalTable {
+	return removalTable{removalByLocation: lru.NewMap[namespace.Location, nameRemoval](nameHistoryLength)}
+}
+
+func (t *removalTable) putRemoval(removal nameRemoval) {
+	t.removalByLocation.Put(removal.location, removal, 1)
+	if excess, found := t.removalByLocation.FindExcess(); found {
+		if evicted, _ := t.removalByLocation.Remove(excess); evicted.time.After(t.forgottenTime) {
+			t.forgottenTime = evicted.time
+		}
+	}
+}
+
 // nameRemoval says that client has removed, replaced or renamed the file at location.
-// Without a client and a location, it stands for forgotten removals up to time.
+// An operator's removal has no client. Without a location, it stands for forgotten removals up to time.
 type nameRemoval struct {
 	client   clientstate.Key
 	location namespace.Location
 	time     time.Time
 }
 
-func (r nameRemoval) isForgotten() bool { return r.client == 0 }
+func (r nameRemoval) isForgotten() bool { return r.location.Directory == 0 }
 
 // RefusalRound is the refusal of one OPEN by filehandle, with the OPENs that wait for its outcome.
 type RefusalRound struct {
@@ -84,6 +104,8 @@ type fileHistory struct {
 	isMoved bool
 	// roundByClient holds each host's latest round.
 	roundByClient map[clientstate.Key]*RefusalRound
+	// refusedReaders lists the hosts for which refuseReaderOnce has returned true.
+	refusedReaders []clientstate.Key
 	// refusalByClient is used for a directory instead.
 	refusalByClient map[clientstate.Key]PathRefusal
 }
@@ -98,8 +120,8 @@ type observation struct {
 // NewHistory returns the history of a new term.
 func NewHistory() *History {
 	return &History{
-		directoryRemovals: lru.NewMap[namespace.Location, nameRemoval](nameHistoryLength),
-		otherRemovals:     lru.NewMap[namespace.Location, nameRemoval](nameHistoryLength),
+		directoryRemovals: newRemovalTable(),
+		otherRemovals:     newRemovalTable(),
 		historyByFile:     lru.NewMap[object.FileID, *fileHistory](nameHistoryLength),
 		observationTimes:  lru.NewMap[observation, time.Time](4 * nameHistoryLength),
 		precedingRefusals: lru.NewMap[clientstate.Key, *RefusalRound](nameHistoryLength),
@@ -114,11 +136,11 @@ func putRecent[K comparable, V any](entries *lru.Map[K, V], key K, value V) {
 	}
 }
 
-func (h *History) selectRemovals(isDirectory bool) *lru.Map[namespace.Location, nameRemoval] {
+func (h *History) selectRemovals(isDirectory bool) *removalTable {
 	if isDirectory {
-		return h.directoryRemovals
+		return &h.directoryRemovals
 	}
-	return h.otherRemovals
+	return &h.otherRemovals
 }
 
 // RecordCreation records that any client has created the name at location.
@@ -131,8 +153,27 @@ func (h *History) RecordRemoval(now time.Time, client clientstate.Key, location 
 	removal := nameRemoval{client, location, now}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	putRecent(h.selectRemovals(file.Type == namespace.TypeDirectory), removal.location, removal)
+	h.selectRemovals(file.Type == namespace.TypeDirectory).putRemoval(removal)
 	h.addRemovals(file.ID, removal, 1)
+}
+
+// RecordRemover attributes to client the latest removal of file at location that has no client.
+func (h *History) RecordRemover(client clientstate.Key, location namespace.Location, file namespace.TypedID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	history := h.historyByFile.Peek(file.ID)
+	if history == nil {
+		return
+	}
+	index := slices.IndexFunc(history.removals, func(removal nameRemoval) bool { return removal.client == 0 && removal.location == location })
+	if index < 0 {
+		return
+	}
+	table := h.selectRemovals(file.Type == namespace.TypeDirectory)
+	isLatest := table.removalByLocation.Peek(location) == history.removals[index]
+	if history.removals[index].client = client; isLatest {
+		table.putRemoval(history.removals[index])
+	}
 }
 
 // addRemovals adds removal, which stands for count removals, to the history of file.
@@ -152,14 +193,18 @@ func (h *History) addRemovals(file object.FileID, removal nameRemoval, count uin
 
 // AddForgottenRemovals completes the history of inode after a restart or an eviction.
 func (h *History) AddForgottenRemovals(inode *namespace.Inode) {
+	removalCount := inode.NameRemovalCount
+	if inode.Type == namespace.TypeRegular && inode.LinkCount == 0 {
+		removalCount = max(removalCount, 1) // An inode of an earlier format has no count.
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var knownCount uint32
 	if history, found := h.historyByFile.Get(inode.ID); found {
 		knownCount = history.removalCount
 	}
-	if knownCount < inode.NameRemovalCount {
-		h.addRemovals(inode.ID, nameRemoval{time: time.Unix(0, inode.ChangeTime)}, inode.NameRemovalCount-knownCount)
+	if knownCount < removalCount {
+		h.addRemovals(inode.ID, nameRemoval{time: time.Unix(0, inode.ChangeTime)}, removalCount-knownCount)
 	}
 }
 
@@ -210,18 +255,20 @@ func (h *History) hasNeverSeenName(client clientstate.Key, removal nameRemoval) 
 func (h *History) MayExpectOtherType(client clientstate.Key, location namespace.Location, fileType namespace.FileType) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	removal, found := h.selectRemovals(fileType != namespace.TypeDirectory).Get(location)
+	removal, found := h.selectRemovals(fileType != namespace.TypeDirectory).removalByLocation.Get(location)
 	return found && removal.client != client && !h.getObservationTime(client, location).After(removal.time)
 }
 
-// MayTrustEarlierTerm reports whether client may have checked the type at location in a cache from an earlier term,
-// whose removals are unknown. A lookup replaces that cache entry, and new attributes of its directory invalidate it.
-func (h *History) MayTrustEarlierTerm(client clientstate.Key, location namespace.Location) bool {
+// MayTrustUnknownRemoval reports whether client may have checked the type at location in a cache that precedes the term,
+// or an evicted removal of another type than fileType. A lookup replaces that cache entry, and new attributes of its directory invalidate it.
+func (h *History) MayTrustUnknownRemoval(client clientstate.Key, location namespace.Location, fileType namespace.FileType) bool {
 	// Linux does not repeat the REMOVE of a silly-renamed file.
 	if strings.HasPrefix(location.Name, sillyrename.Prefix) {
 		return false
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.getObservationTime(client, location).IsZero() && h.getObservationTime(client, namespace.Location{Directory: location.Directory}).IsZero()
+	forgottenTime := h.selectRemovals(fileType != namespace.TypeDirectory).forgottenTime
+	return !h.getObservationTime(client, location).After(forgottenTime) &&
+		!h.getObservationTime(client, namespace.Location{Directory: location.Directory}).After(forgottenTime)
 }

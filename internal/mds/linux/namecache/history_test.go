@@ -1,6 +1,7 @@
 package namecache
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -88,4 +89,37 @@ func TestNoRoundStartsBeforeTheWaitersOfThePreviousOneAreJudged(t *testing.T) {
 	f.requireVerdict(t, pathWalkTimeout, true, verdictWait)
 	require.Equal(t, VerdictRefuse, f.history.evaluateOpen(f.now, waiting))
 	f.requireVerdict(t, 0, true, VerdictAccept)
+}
+
+func TestReaderIsRefusedForARecentRemovalThatTheHistoryLacks(t *testing.T) {
+	f := &renamedFile{NewHistory(), time.Now()}
+	f.history.RecordLookup(f.now.Add(-time.Second), openingHost, renamedFileID)
+	f.history.AddForgottenRemovals(&namespace.Inode{ID: renamedFileID, LinkCount: 1, NameRemovalCount: 1, ChangeTime: f.now.UnixNano()})
+	f.requireVerdict(t, time.Second, false, VerdictRefuse)
+	f.requireVerdict(t, time.Millisecond, false, VerdictAccept)
+	require.Nil(t, f.history.findRound(openingHost, renamedFileID))
+}
+
+func TestConcurrentReadersOfAnUnlinkedFileWithoutHistoryAreRefused(t *testing.T) {
+	history, now := NewHistory(), time.Now()
+	history.AddForgottenRemovals(&namespace.Inode{ID: renamedFileID, Type: namespace.TypeRegular, ChangeTime: now.Add(-time.Hour).UnixNano()})
+	first := OpenAttempt{Client: openingHost, File: renamedFileID, IsUnlinked: true, IsOpen: true, ArrivalTime: now}
+	second := first
+	require.Equal(t, VerdictRefuse, history.evaluateOpen(now, &first))
+	require.Equal(t, verdictWait, history.evaluateOpen(now, &second))
+	require.Equal(t, VerdictRefuse, history.evaluateOpen(now.Add(pathWalkTimeout), &second))
+}
+
+func TestEvictedRemovalInvalidatesEarlierObservations(t *testing.T) {
+	history, now := NewHistory(), time.Now()
+	history.RecordObservation(now, openingHost, formerLocation)
+	directory := namespace.TypedID{ID: renamedFileID, Type: namespace.TypeDirectory}
+	history.RecordRemoval(now.Add(time.Second), renamingClient, formerLocation, directory)
+	for index := range nameHistoryLength {
+		history.RecordRemoval(now.Add(time.Second), renamingClient, namespace.Location{Directory: namespace.RootID, Name: strconv.Itoa(index)}, directory)
+	}
+	require.False(t, history.MayExpectOtherType(openingHost, formerLocation, namespace.TypeRegular))
+	require.True(t, history.MayTrustUnknownRemoval(openingHost, formerLocation, namespace.TypeRegular))
+	history.RecordObservation(now.Add(2*time.Second), openingHost, formerLocation)
+	require.False(t, history.MayTrustUnknownRemoval(openingHost, formerLocation, namespace.TypeRegular))
 }

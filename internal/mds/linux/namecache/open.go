@@ -49,6 +49,9 @@ func (h *History) evaluateOpen(now time.Time, attempt *OpenAttempt) Verdict {
 	case !found:
 		return VerdictUnknown
 	case !h.mayUseAnyName(*attempt, history):
+		if !attempt.IsWrite && h.refuseReaderOnce(*attempt, history) {
+			return VerdictRefuse
+		}
 		return VerdictAccept
 	case attempt.round != nil:
 		return h.evaluateWaiter(now, *attempt, history)
@@ -77,6 +80,24 @@ func (h *History) evaluateOpen(now time.Time, attempt *OpenAttempt) Verdict {
 		return VerdictAccept // A third refusal would fail the call.
 	}
 	return h.startRound(now, attempt, history)
+}
+
+// refuseReaderOnce reports whether this is the first OPEN for reading that may use a name whose removal is forgotten.
+// It starts no round, which would make the attempts of a concurrent writer without a name look like those of several calls.
+func (h *History) refuseReaderOnce(attempt OpenAttempt, history *fileHistory) bool {
+	lookupTime := h.getObservationTime(attempt.Client, namespace.Location{Directory: attempt.File})
+	mayBeCached := func(removal nameRemoval) bool {
+		return removal.isForgotten() && !hasExpiredName(attempt, removal) && !lookupTime.After(removal.time)
+	}
+	if slices.Contains(history.refusedReaders, attempt.Client) || !slices.ContainsFunc(history.removals, mayBeCached) {
+		return false
+	}
+	history.refusedReaders = append(history.refusedReaders, attempt.Client)
+	return true
+}
+
+func hasExpiredName(attempt OpenAttempt, removal nameRemoval) bool {
+	return attempt.ArrivalTime.Sub(removal.time) > cachedNameTimeout+pathWalkTimeout
 }
 
 func (h *History) startRound(now time.Time, attempt *OpenAttempt, history *fileHistory) Verdict {
@@ -111,7 +132,7 @@ func (h *History) evaluateWaiter(now time.Time, attempt OpenAttempt, history *fi
 	})
 	mayHaveResolved := hasResolved || slices.ContainsFunc(history.removals, func(removal nameRemoval) bool {
 		if removal.isForgotten() {
-			return !attempt.IsOpen || attempt.IsWrite
+			return !attempt.IsOpen || attempt.IsWrite || attempt.IsUnlinked
 		}
 		// If the directory has lost its name too, the refused call may never have reached the removed name.
 		return attempt.IsWrite && h.historyByFile.Peek(removal.location.Directory) != nil
@@ -171,11 +192,11 @@ func (h *History) mayUseName(attempt OpenAttempt, removal nameRemoval) bool {
 // isUnlikelyName exempts an OPEN for reading. After a refusal, /proc shows the other opens
 // of a valid name as deleted. Only a possible loss of data justifies that.
 func (h *History) isUnlikelyName(attempt OpenAttempt, removal nameRemoval) bool {
-	if removal.isForgotten() || !attempt.IsUnlinked && attempt.ArrivalTime.Sub(removal.time) > cachedNameTimeout+pathWalkTimeout {
+	if !attempt.IsUnlinked && (removal.isForgotten() || hasExpiredName(attempt, removal)) {
 		return true
 	}
 	lookupTime := h.getObservationTime(attempt.Client, namespace.Location{Directory: attempt.File})
-	return lookupTime.After(removal.time) || !lookupTime.IsZero() && h.getResolutionTime(attempt.Client, removal.location).IsZero()
+	return lookupTime.After(removal.time) || !lookupTime.IsZero() && !removal.isForgotten() && h.getResolutionTime(attempt.Client, removal.location).IsZero()
 }
 
 // hasObservedRemoval reports whether client last resolved the name, or got its directory's attributes, between removal and endTime.
