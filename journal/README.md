@@ -344,6 +344,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A file got its former size after its mirrors had timed out](timed-out-mirrors-hide-synced-size.md)
 - [After a touch, a Linux host's close moved the mtime](touch-makes-linux-close-move-mtime.md)
 - [O_TRUNC through a former name still destroyed the renamed file](truncating-open-escapes-name-history.md)
+- [A removal that the history lacked counted as none](unknown-removal-counts-as-none.md)
 
 </details>
 
@@ -414,6 +415,8 @@ Each section starts with the current design of its mechanism. The decisions that
 
 - [Namespace layout and locking](namespace.md)
 - [Export rules: storage, live changes and subtrees](export-rules.md)
+- [A restart failed the open files of a confined host](restart-fails-files-of-confined-host.md)
+- [Root squash destroyed ordinary users' open files](export-change-destroys-open-files.md)
 - [POSIX ACLs](posix-acls.md)
 - [Host certificates and TLS](host-certificates.md)
 - [The audit log](audit-log.md)

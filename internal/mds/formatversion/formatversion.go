@@ -20,7 +20,7 @@ const (
 	// Client covers the records of clients that may reclaim.
 	Client = 5
 	// Reclaimable covers the records of locks, share denials and opens.
-	Reclaimable = 2
+	Reclaimable = 3
 	// Replay covers the stored replies of session slots.
 	Replay = 2
 )

@@ -83,25 +83,25 @@ func (c *compound) checkDirectoryInSubtree(directory object.FileID) error {
 }
 
 // checkReachable is checkInSubtree, but an open file stays usable after another host has moved it out.
-// Otherwise its writer could neither save nor close it. After a restart, the proof is a layout's intent or recordConfinedOpens.
+// Otherwise its writer could neither save nor close it. After a restart, getReclaimableAccess has the proof.
 func (c *compound) checkReachable(inode *namespace.Inode) error {
 	if inode.Type == namespace.TypeDirectory {
 		return c.checkDirectoryInSubtree(inode.ID)
 	}
 	err := c.checkInSubtree(inode.ID)
-	if err != nil && inode.Type == namespace.TypeRegular &&
-		(c.opens.GetAccess(c.client, inode.ID) != 0 || c.opens.HasRecordedOpen(c.client, inode.ID) || c.layouts.HoldsLayout(c.client, inode.ID)) {
+	if err != nil && inode.Type == namespace.TypeRegular && (c.opens.GetAccess(c.client, inode.ID) != 0 || c.getReclaimableAccess(inode.ID) != 0) {
 		return nil
 	}
 	return err
 }
 
-// recordConfinedOpens follows the removal of a name. Once its directory is removed too, nothing
-// else shows that the opens of the file, which a restart makes their clients reclaim, were in the subtree.
-func (c *compound) recordConfinedOpens(removed namespace.TypedID) {
-	if c.isConfined() && removed.Type == namespace.TypeRegular {
-		c.opens.RecordOpens(removed.ID, 0)
+// getReclaimableAccess returns the access to file that the client may reclaim outside its subtree.
+// An earlier store version has no confined opens, but layouts and the records of openstate.Table.RecordOpens.
+func (c *compound) getReclaimableAccess(file object.FileID) openstate.Share {
+	if c.opens.HasRecordedOpen(c.client, file) || c.layouts.HoldsLayout(c.client, file) {
+		return openstate.ShareBoth
 	}
+	return c.opens.GetConfinedAccess(c.client, file, c.peer.access.Path)
 }
 
 // watchBoundary makes a rename that takes a directory out of the subtree discard the client's whole
@@ -126,7 +126,10 @@ func (c *compound) checkConfinement(arguments nfs4.Args) error {
 		}
 	case *nfs4.OpenArgs:
 		requested := openstate.Share(args.ShareAccess & nfs4.ShareAccessBoth)
-		if args.Claim == nfs4.ClaimFH && c.current.isSet && requested&^c.opens.GetAccess(c.client, c.current.file) != 0 {
+		if args.Claim == nfs4.ClaimPrevious && c.current.isSet {
+			requested &^= c.getReclaimableAccess(c.current.file)
+		}
+		if args.Claim != nfs4.ClaimNull && c.current.isSet && requested&^c.opens.GetAccess(c.client, c.current.file) != 0 {
 			return c.checkInSubtree(c.current.file)
 		}
 	case *nfs4.WriteArgs, *nfs4.AllocateArgs, *nfs4.CloneArgs, *nfs4.SetAttrArgs, *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:

@@ -150,7 +150,6 @@ func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, err
 		return nil, toUnlinkError(err)
 	}
 	c.recordRemoval(location, result.Removed)
-	c.recordConfinedOpens(result.Removed)
 	if result.Orphan != 0 {
 		if orphan, err := c.namespace.GetInode(result.Orphan); err == nil {
 			c.opens.RecordUnlink(c.client, orphan.ID, orphan.NameRemovalCount)
@@ -205,7 +204,6 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 	c.recordRemoval(source, result.Moved)
 	c.nameHistory.RecordMove(result.Moved.ID)
 	c.recordRemoval(target, result.Replaced)
-	c.recordConfinedOpens(result.Replaced)
 	c.recordNewName(target)
 	if source.Directory != target.Directory {
 		c.nameHistory.RemoveFlaggedInode(c.client, target.Directory, result.Moved.ID)

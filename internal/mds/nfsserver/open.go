@@ -51,6 +51,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	}
 	o := opening{compound: c, args: args, result: newOpenResult(args)}
 	o.request = openstate.OpenRequest{Client: c.client, UID: c.principal, Owner: args.Owner.Owner, IsReclaim: args.Claim == nfs4.ClaimPrevious}
+	o.request.SubtreePath = c.peer.access.Path
 	o.request.IsExecution = args.ShareAccess&nfs4.ShareAccessExecute != 0
 	o.request.HasUniqueOwner = c.profile == clientstate.NativeProfile
 	o.request.IsAppender = args.ShareAccess&nfs4.ShareAccessAppend != 0

@@ -61,7 +61,7 @@ func (t *Table) loadExpiredOpens() error {
 	})
 }
 
-// RecordExpiry precedes the ReleaseClient of a client that may return with ownerID and identity.
+// RecordExpiry precedes the ReleaseClient of a client that may return with ownerID and identity. If identity is zero, it keeps no lock.
 func (t *Table) RecordExpiry(client clientstate.Key, ownerID string, identity clientstate.Identity) {
 	index := t.findIndex(client)
 	if index == nil {
@@ -74,6 +74,9 @@ func (t *Table) RecordExpiry(client clientstate.Key, ownerID string, identity cl
 	}
 	index.mutex.Unlock()
 	t.addExpiredOpens(client, ownerID, identity, slices.Collect(maps.Keys(files)))
+	if identity == 0 {
+		return
+	}
 	for id := range files {
 		t.retainLocks(client, identity, id)
 	}

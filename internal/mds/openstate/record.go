@@ -24,7 +24,8 @@ type record struct {
 	deny  Share
 	locks []rangelock.Lock
 	// access is that of the opens after RecordOpens, and otherwise zero.
-	access Share
+	access   Share
+	confined confinedOpens
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
@@ -37,6 +38,9 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 	})
 	if c.FormatVersion >= 2 {
 		xdr.Uint32(c, &r.access)
+	}
+	if c.FormatVersion >= 3 {
+		r.confined.CodeXDR(c)
 	}
 }
 
@@ -77,10 +81,13 @@ func (h *holder) buildRecord() *record {
 	if h.recordsAccess {
 		access = h.getAccess()
 	}
-	if deny == 0 && len(locks) == 0 && access == 0 {
+	if len(h.opens) == 0 {
+		h.confined = confinedOpens{}
+	}
+	if deny == 0 && len(locks) == 0 && access == 0 && h.confined.access == 0 {
 		return nil
 	}
-	return &record{deny: deny, locks: locks, access: access}
+	return &record{deny: deny, locks: locks, access: access, confined: h.confined}
 }
 
 // saveRecord submits or deletes the record of h, and updates f.recorded and the lock counts.

@@ -144,6 +144,8 @@ type holder struct {
 	receivesPushes bool
 	// recordsAccess is set by RecordOpens.
 	recordsAccess bool
+	// confined covers every access mode that the opens of a confined host have had.
+	confined confinedOpens
 	// knownChange is a change attribute up to which the client has seen or caused every change, or zero.
 	knownChange uint64
 	// unlinkRemovalCount is the file's NameRemovalCount after the client has removed its last name, or zero.

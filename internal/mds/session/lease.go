@@ -3,6 +3,8 @@ package session
 import (
 	"slices"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 )
 
 // TickInterval is the expected time between calls of Tick.
@@ -98,8 +100,13 @@ func (m *Manager) Tick(now time.Time) {
 // expireClient revokes a client that may return. It cannot do so before its
 // state is released, because its reclaims would conflict with its own old locks.
 func (m *Manager) expireClient(c *client, reason string) {
+	m.expireClientAs(c, c.computeHash(), reason)
+}
+
+// expireClientAs is expireClient with the identity for StateKeeper.RecordExpiry.
+func (m *Manager) expireClientAs(c *client, identity clientstate.Identity, reason string) {
 	m.expiringByOwner.Store(c.owner, c)
-	m.afterUnlock = append(m.afterUnlock, func() { m.keeper.RecordExpiry(c.key, c.owner, c.computeHash()) })
+	m.afterUnlock = append(m.afterUnlock, func() { m.keeper.RecordExpiry(c.key, c.owner, identity) })
 	m.revokeClient(c, reason)
 	m.afterUnlock = append(m.afterUnlock, func() { m.expiringByOwner.Delete(c.owner) })
 }

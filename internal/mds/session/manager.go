@@ -70,6 +70,7 @@ type StateKeeper interface {
 	// HasState reports whether client holds state. It must not call the Manager.
 	HasState(client clientstate.Key) bool
 	// RecordExpiry precedes the ReleaseClient of a client whose lease or grace period has expired. It may return with ownerID and identity.
+	// A client that has lost a right has the identity zero, because it keeps no lock.
 	RecordExpiry(client clientstate.Key, ownerID string, identity clientstate.Identity)
 	// RecordMissedGrace precedes the end of the grace period of a client that has not reclaimed. It must not block.
 	RecordMissedGrace(client clientstate.Key, ownerID string)

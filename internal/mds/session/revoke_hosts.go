@@ -9,6 +9,7 @@ import (
 )
 
 // RevokeHosts ends the leases of the clients whose address and latest certificate match, and returns their count.
+// They lose their locks. Their opens count as expired, so that they can open the same files again with the rights that remain.
 func (m *Manager) RevokeHosts(matches func(netip.Addr, hostcert.Serial) bool) (revokedCount int) {
 	for _, summary := range m.ListClients() {
 		if matches(summary.Host, summary.Certificate) && m.revokeClientByKey(summary.Key, "an export rule or a revoked certificate has reduced its rights") {
@@ -28,7 +29,7 @@ func (m *Manager) revokeClientByKey(key clientstate.Key, reason string) (found b
 	defer m.unlock()
 	c := m.findClient(key)
 	if c != nil {
-		m.revokeClient(c, reason)
+		m.expireClientAs(c, 0, reason)
 	}
 	return c != nil
 }
