@@ -120,7 +120,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 		Confirmed: s.confirmed, GraceEnded: s.sessions.GraceEnded(), Logger: logger,
 	})
 	s.snapshots = snapshot.New(ctx, snapshot.Config{
-		Namespace: s.namespace, Files: files, Layouts: s.layouts, Registry: s.registry,
+		Namespace: s.namespace, Files: files, Layouts: s.layouts, Registry: s.registry, ListUnrepairableFiles: s.repairs.ListUnrepairableFiles,
 		ReleaseFile: s.nfs.ReleaseUnlinkedFile, ReleaseClosedFile: s.nfs.ReleaseClosedFile,
 		AwaitInvalidations: s.nfs.AwaitInvalidations, Confirmed: s.confirmed, Logger: logger,
 	})

@@ -45,6 +45,12 @@ func LoadStoredFile(leader *metastore.Leader, id object.FileID) (StoredFile, err
 	return StoredFile{ID: id, Record: *stored.record, priority: stored.priority}, err
 }
 
+// DeleteRecord is ReplaceRecord for a file that is destroyed.
+func (f *StoredFile) DeleteRecord(batch *metastore.Batch) {
+	f.ReplaceRecord(batch, &recovery.Record{})
+	batch.Delete(makeFileKey(f.ID))
+}
+
 // ReplaceRecord adds to batch the replacement of the record and of its index
 // entries. It deletes no object. record must be verified or have evidence.
 func (f *StoredFile) ReplaceRecord(batch *metastore.Batch, record *recovery.Record) {

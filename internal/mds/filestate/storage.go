@@ -89,6 +89,12 @@ func (t *Table) Flush(entry *Entry) {
 		t.failTerm(entry, err)
 		return
 	}
+	if effects.HasUnknownWriter {
+		if _, err := t.namespace.DetachSharedContent(entry.id); err != nil {
+			t.failTerm(entry, err)
+			return
+		}
+	}
 	var batch metastore.Batch
 	t.addEffects(&batch, entry, effects, size)
 	if changesInode {

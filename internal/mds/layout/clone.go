@@ -24,6 +24,8 @@ type fileClone struct {
 	// client is zero for the server's own clone.
 	client       clientstate.Key
 	minCopyCount int
+	// maxSize limits the bytes of source that are cloned.
+	maxSize uint64
 	// change and hook join the batch that gives the target its content.
 	change func(target *namespace.Inode) error
 	hook   namespace.BatchHook
@@ -36,20 +38,21 @@ type fileClone struct {
 	outcome     recovery.CloneOutcome
 }
 
-// CloneFile gives the empty file target the content, size and times of source, without disturbing a writer of source.
-// The content has every write that was saved before the call, and never changes. CloneFile returns once that content is
-// in two failure domains, which takes a full copy if only one mirror of source is available. After an error, target
-// may have any of its states, and the caller deletes it. NFS4ERR_DELAY means that a new target can succeed.
-func (m *Manager) CloneFile(ctx context.Context, source, target object.FileID) error {
-	clone := &fileClone{Manager: m, source: source, target: target, minCopyCount: 1}
+// newServerClone returns a clone that gives the empty file target the content, size and times of source, up to maxSize, without disturbing
+// a writer of source. After copyContent, the content has every write that was saved before, and never changes. After awaitRedundancy, it is in
+// two failure domains, which takes a full copy if only one mirror of source is available. After an error, target
+// may have any of its states, and the caller deletes it.
+func (m *Manager) newServerClone(source, target object.FileID, maxSize uint64) *fileClone {
+	clone := &fileClone{Manager: m, source: source, target: target, minCopyCount: 1, maxSize: maxSize}
 	clone.change = func(inode *namespace.Inode) error {
 		inode.ModifyTime, inode.ChangeTime = clone.sourceInode.ModifyTime, clone.sourceInode.ChangeTime
 		return nil
 	}
-	err := clone.copyContent(ctx)
-	if err == nil {
-		err = clone.awaitRedundancy(ctx)
-	}
+	return clone
+}
+
+// toCloneStatus converts the error of a newServerClone. NFS4ERR_DELAY means that a new target can succeed.
+func toCloneStatus(err error) error {
 	if errors.Is(err, recovery.ErrCloneFailed) {
 		return nfs4.ErrDelay
 	}
@@ -61,12 +64,14 @@ func (m *Manager) CopyFile(ctx context.Context, client clientstate.Key, source, 
 	content, err := m.Namespace.ResolveContent(source)
 	var version namespace.Inode
 	if err == nil && content != source {
-		version, err = m.Namespace.GetInode(source)
+		if version, err = m.Namespace.GetInode(source); err == nil && m.awaitDecidedContent(ctx, content) != nil {
+			return nfs4.ErrXDev
+		}
 	}
 	if err != nil {
 		return err
 	}
-	clone := &fileClone{Manager: m, source: content, target: target, client: client, minCopyCount: recovery.MinimumMirrorCount, hook: hook}
+	clone := &fileClone{Manager: m, source: content, target: target, client: client, minCopyCount: recovery.MinimumMirrorCount, maxSize: object.MaxLength, hook: hook}
 	clone.change = func(inode *namespace.Inode) error {
 		// The content of a file in a snapshot may have been the live file, which a writer can have changed since.
 		if current, _ := m.Namespace.ResolveContent(source); current != content || content != source && version.Size != clone.sourceInode.Size {
@@ -86,8 +91,11 @@ func (m *Manager) CopyFile(ctx context.Context, client clientstate.Key, source, 
 	return toStatus(err, nfs4.ErrDelay)
 }
 
-func (c *fileClone) awaitRedundancy(ctx context.Context) error {
+// awaitRedundancy returns recovery.ErrMustWait at the end of ctx. One call may run at a time.
+func (c *fileClone) awaitRedundancy(ctx context.Context, waiter recovery.CloneWaiter) error {
 	return c.UpdateFile(c.target, func(entry *filestate.Entry) error {
+		entry.File.CloneWaiter = waiter
+		defer func() { entry.File.CloneWaiter = recovery.NoCloneWaiter }()
 		for {
 			err := c.retryUntilAvailable(ctx, entry, func() error { return entry.File.CheckCloneRedundancy(c.outcome) }, nil)
 			if !errors.Is(err, recovery.ErrMustWait) || ctx.Err() != nil || !c.SleepUnlocked(entry, flushPollInterval) {
@@ -139,7 +147,7 @@ func (c *fileClone) awaitPlan(ctx context.Context, source *filestate.Entry) erro
 	return c.retryUntilAvailable(ctx, source, func() (err error) {
 		if c.sourceInode, err = c.Namespace.GetInode(c.source); err == nil {
 			// The temporary holes of a flush through the metadata server would be a torn append.
-			c.sourceInode.SetSize(source.HiddenTail.LimitSize(c.client, c.sourceInode.Size), 0)
+			c.sourceInode.SetSize(min(source.HiddenTail.LimitSize(c.client, c.sourceInode.Size), c.maxSize), 0)
 			c.plan, err = source.File.PlanClone(c.sourceInode.Size)
 		}
 		return err

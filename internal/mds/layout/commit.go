@@ -2,6 +2,7 @@ package layout
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -196,7 +197,8 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 	if size != nil && *size > object.MaxLength {
 		return inode, nfs4.ErrFBig
 	}
-	inode, err = m.changeWithoutWriter(ctx, client, file, hook, func(state *recovery.File, inode *namespace.Inode) error {
+	var isDetached bool
+	apply := func(state *recovery.File, inode *namespace.Inode) error {
 		previousMode := inode.Mode
 		if err := change(inode); err != nil {
 			return err
@@ -209,9 +211,18 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 		if err := m.resizeInode(state, inode, *size); err != nil {
 			return err
 		}
+		if isDetached {
+			state.ReleaseMirrors() // If a server returns after all, it has the only copy of the snapshots' content.
+		}
 		state.Truncate(previousSize, *size)
 		return nil
-	})
+	}
+	inode, err = m.changeWithoutWriter(ctx, client, file, hook, apply)
+	if errors.Is(err, nfs4.ErrIO) && size != nil && *size == 0 {
+		if isDetached = m.detachLostContent(ctx, file); isDetached {
+			inode, err = m.changeWithoutWriter(ctx, client, file, hook, apply)
+		}
+	}
 	if err == nil && size != nil {
 		if *size == 0 {
 			m.FlushRecords.ClearLoss(file)

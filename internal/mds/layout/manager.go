@@ -95,6 +95,8 @@ type Manager struct {
 	hotFiles     hotFiles
 	// contentClones runs one cloneForSnapshots for each file at a time.
 	contentClones singleflight.Group
+	// capture is nil unless the creation of a snapshot is cloning the files that have a writer.
+	capture atomic.Pointer[Capture]
 	// FlushRecords is changed only by the Manager, with the file's entry locked.
 	FlushRecords *flushrecords.Table
 	// These hold what only Linux hosts need.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -18,6 +19,9 @@ import (
 // cloneRetryDelay follows a clone for a snapshot that a data server's failure has interrupted.
 const cloneRetryDelay = 50 * time.Millisecond
 
+// secondCopyCheckInterval is how often a clone that waits for its second copy finds out which snapshots still need it.
+const secondCopyCheckInterval = 500 * time.Millisecond
+
 // contentWait is one request's wait for the clone that snapshots need before the request changes its file.
 type contentWait struct {
 	// result is nil unless a PreserveContent is running.
@@ -31,7 +35,11 @@ func (m *Manager) checkContentUnshared(entry *filestate.Entry, waiter clientstat
 	if entry.File.IsHeldBy(waiter) {
 		return nil
 	}
-	file := entry.File.ID
+	return m.requestContentClone(entry.File.ID, wait)
+}
+
+// requestContentClone returns recovery.ErrMustWait while a snapshot holds the content of file, and wakes its waiters after a clone.
+func (m *Manager) requestContentClone(file object.FileID, wait *contentWait) error {
 	if isShared, err := m.Namespace.IsContentShared(file); err != nil || !isShared {
 		return err
 	}
@@ -53,6 +61,34 @@ func (m *Manager) checkContentUnshared(entry *filestate.Entry, waiter clientstat
 		}()
 	}
 	return recovery.ErrMustWait
+}
+
+// awaitDecidedContent precedes each use of content, a result of ResolveContent. A snapshot may share mirrors that differ in unsaved writes.
+// Nobody reads them before a repair has made them identical, or a clone has fixed one version. The caller then repeats ResolveContent.
+func (m *Manager) awaitDecidedContent(ctx context.Context, content object.FileID) error {
+	var wait contentWait
+	return toStatus(m.UpdateFile(content, func(entry *filestate.Entry) error {
+		return m.retryUntilAvailable(ctx, entry, func() error {
+			if !entry.File.MayChangeInRepair() {
+				return checkVerification(entry)
+			}
+			switch err := m.requestContentClone(content, &wait); {
+			case errors.Is(err, syscall.ESTALE):
+				return recovery.ErrMustWait // A deleted file has no clone, so only its repair decides.
+			case errors.Is(err, nfs4.ErrNoSpc), errors.Is(err, nfs4.ErrIO):
+				return nfs4.ErrDelay // A reader needs no space, and the next request finds out whether the data is lost.
+			default:
+				return err
+			}
+		}, entry.File.ExpediteVerification)
+	}), nfs4.ErrDelay)
+}
+
+func checkVerification(entry *filestate.Entry) error {
+	if entry.File.AwaitsVerification() {
+		return recovery.ErrMustWait
+	}
+	return nil
 }
 
 // PreserveContent returns nil once no snapshot shares the content of file, or NFS4ERR_DELAY at the end of ctx.
@@ -78,13 +114,35 @@ func (m *Manager) cloneForSnapshots(file object.FileID) error {
 	if clone == nil {
 		return err
 	}
-	if err = m.CloneFile(m.ctx, file, clone.Target); err == nil {
+	dataClone := m.newServerClone(file, clone.Target, object.MaxLength)
+	if err = dataClone.copyContent(m.ctx); err == nil {
+		err = m.awaitSecondCopy(clone, dataClone)
+	}
+	if err = toCloneStatus(err); err == nil {
 		err = m.Namespace.FinishContentClone(clone)
 	}
 	if m.deleteFailedClone(clone.Target, err); errors.Is(err, namespace.ErrCloneUnneeded) {
 		return nil
 	}
 	return err
+}
+
+// awaitSecondCopy returns nil once the source of clone may change. A ready snapshot has the mirrors of that source until the clone has two
+// copies. One that is being created has promised nothing yet, so its Capture takes over a long wait from the writer.
+func (m *Manager) awaitSecondCopy(clone *namespace.ContentClone, dataClone *fileClone) error {
+	for {
+		ctx, cancel := context.WithTimeout(m.ctx, secondCopyCheckInterval)
+		err := dataClone.awaitRedundancy(ctx, recovery.ClientWaiter)
+		if cancel(); !errors.Is(err, recovery.ErrMustWait) || m.ctx.Err() != nil {
+			return err
+		}
+		switch remaining := m.Namespace.ListCloneHolders(clone); {
+		case len(remaining) == 0:
+			return namespace.ErrCloneUnneeded
+		case len(remaining) == 1 && m.capture.Load().addPendingClone(remaining[0], dataClone):
+			return nil
+		}
+	}
 }
 
 func (m *Manager) deleteFailedClone(target object.FileID, cloneErr error) {
@@ -97,25 +155,73 @@ func (m *Manager) deleteFailedClone(target object.FileID, cloneErr error) {
 // CopySnapshotFile clones version, a regular file in a snapshot, and passes the clone to addName.
 // It returns NFS4ERR_DELAY if the mirrors stay unavailable until the end of ctx.
 func (m *Manager) CopySnapshotFile(ctx context.Context, version object.FileID, addName func(clone object.FileID) error) error {
+	inode, err := m.Namespace.GetInode(version)
+	if err != nil {
+		return err
+	}
 	for {
-		content, err := m.Namespace.ResolveContent(version)
-		if err != nil {
-			return err
-		}
 		clone, err := m.Namespace.CreateCloneTarget(version)
 		if err != nil {
 			return err
 		}
-		err = m.CloneFile(ctx, content, clone)
-		if current, _ := m.Namespace.ResolveContent(version); current != content {
-			err = nfs4.ErrDelay // A writer may have changed content, which was the live file.
-		} else if err == nil {
+		if inode.Size > 0 {
+			err = m.cloneVersion(ctx, &inode, clone)
+		}
+		if err == nil {
 			err = addName(clone)
 		}
 		if m.deleteFailedClone(clone, err); !errors.Is(err, nfs4.ErrDelay) || !contexttime.Sleep(ctx, cloneRetryDelay) {
 			return err
 		}
 	}
+}
+
+func (m *Manager) cloneVersion(ctx context.Context, version *namespace.Inode, target object.FileID) error {
+	content, err := m.Namespace.ResolveContent(version.ID)
+	if err != nil {
+		return err
+	}
+	// The content may be longer than version, by a dead writer's unsaved tail.
+	clone := m.newServerClone(content, target, version.Size)
+	if err = m.awaitDecidedContent(ctx, content); err == nil {
+		err = clone.copyContent(ctx)
+	}
+	if current, _ := m.Namespace.ResolveContent(version.ID); current != content {
+		return nfs4.ErrDelay // A writer may have changed content, which was the live file.
+	}
+	if err == nil {
+		err = clone.awaitRedundancy(ctx, recovery.CommandWaiter)
+	}
+	return toCloneStatus(err)
+}
+
+// detachLostContent reports whether the data of file is lost, so that no clone can keep it for the snapshots. They then no longer share it.
+func (m *Manager) detachLostContent(ctx context.Context, file object.FileID) (isDetached bool) {
+	m.notifyFile(file, func(entry *filestate.Entry) {
+		if errors.Is(m.retryUntilAvailable(ctx, entry, func() error {
+			_, err := entry.File.PlanClone(0)
+			return err
+		}, nil), recovery.ErrDataLost) {
+			missing, err := m.Namespace.DetachSharedContent(file)
+			isDetached = err == nil && missing.HasHolders()
+		}
+	})
+	return isDetached
+}
+
+// IsBeingWritten reports whether the creation of a snapshot must clone file. That includes an open file whose
+// repair has taken its layout for a pause, because its writer would otherwise wait for the clone's second copy.
+func (m *Manager) IsBeingWritten(file object.FileID) bool {
+	if m.MayChangeWithoutGrant(file) {
+		return true
+	}
+	entry := m.Files.LockIfActive(file)
+	if entry == nil {
+		return false
+	}
+	isInPause := entry.Driver != nil && entry.File.IsUnverified && entry.File.Evidence != 0 && entry.File.CountAvailableCopies() > 0
+	m.Files.Unlock(entry)
+	return isInPause && m.awaitOpens() && m.opens.HasOtherWriteOpen(0, file)
 }
 
 // MayChangeWithoutGrant reports whether the content or the size of file can change before its next checkContentUnshared.
@@ -126,6 +232,6 @@ func (m *Manager) MayChangeWithoutGrant(file object.FileID) bool {
 	}
 	defer m.Files.Unlock(entry)
 	state := entry.File
-	hasUnknownSize := state.MayHaveUncommittedWrites() || state.IsUnverified && state.InterruptedWriter != 0
+	hasUnknownSize := state.MayHaveUncommittedWrites() || state.IsUnverified && state.InterruptedWriter != 0 || state.AwaitsCandidate() && state.IsSavedSizeUnknown()
 	return state.HasIntent() || state.HasUndecidedWrites || hasUnknownSize || entry.HiddenTail.IsActive()
 }

@@ -25,7 +25,7 @@ func (m *Manager) getSnapshotLayout(ctx context.Context, client clientstate.Key,
 		return nil, err
 	}
 	var body nfs4.FlexFilesLayout
-	err = m.readContent(file, func(content object.FileID, size uint64) error {
+	err = m.readContent(ctx, file, func(content object.FileID, size uint64) error {
 		return m.UpdateFile(content, func(entry *filestate.Entry) error {
 			if len(entry.File.Mirrors) == 0 {
 				return nfs4.ErrLayoutUnavailable
@@ -71,7 +71,7 @@ func (m *Manager) reportSnapshotErrors(client clientstate.Key, file object.FileI
 
 // readContent calls read with the file whose mirrors have the content of version, a regular file in a snapshot, and with its size.
 // It repeats the call if that was the live file, and a writer may have changed it meanwhile.
-func (m *Manager) readContent(version object.FileID, read func(content object.FileID, size uint64) error) error {
+func (m *Manager) readContent(ctx context.Context, version object.FileID, read func(content object.FileID, size uint64) error) error {
 	inode, err := m.Namespace.GetInode(version)
 	if err != nil {
 		return err
@@ -86,6 +86,9 @@ func (m *Manager) readContent(version object.FileID, read func(content object.Fi
 		}
 		// The creation does not clone a dead writer's file whose mirrors were all down. Its repair fixes the content.
 		if previous, readErr = content, m.CheckExclusion(content); readErr == nil {
+			readErr = m.awaitDecidedContent(ctx, content)
+		}
+		if readErr == nil {
 			readErr = read(content, inode.Size)
 		}
 	}
@@ -93,7 +96,7 @@ func (m *Manager) readContent(version object.FileID, read func(content object.Fi
 
 // readSnapshotFile is Read for a file in a snapshot. Its content file may be longer, by a dead writer's unsaved tail.
 func (m *Manager) readSnapshotFile(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, buffer []byte) (data []byte, eof bool, err error) {
-	err = m.readContent(file, func(content object.FileID, size uint64) (err error) {
+	err = m.readContent(ctx, file, func(content object.FileID, size uint64) (err error) {
 		remaining := size - min(size, offset)
 		expected := buffer[:min(uint64(len(buffer)), remaining)]
 		if eof = remaining <= uint64(len(buffer)); len(expected) == 0 {
@@ -109,7 +112,7 @@ func (m *Manager) readSnapshotFile(ctx context.Context, client clientstate.Key, 
 
 // seekSnapshotFile is SeekContent for a file in a snapshot.
 func (m *Manager) seekSnapshotFile(ctx context.Context, file object.FileID, offset uint64, seeksHole bool) (result *nfs4.SeekResult, err error) {
-	err = m.readContent(file, func(content object.FileID, size uint64) error {
+	err = m.readContent(ctx, file, func(content object.FileID, size uint64) error {
 		found, err := m.SeekContent(ctx, content, offset, seeksHole)
 		if err == nil {
 			result, err = limitSeekResult(found.Offset, size, offset, seeksHole)

@@ -41,6 +41,11 @@ type Attributes struct {
 
 func (a Attributes) hasACL() bool { return a.AccessACL != nil || a.DefaultACL != nil }
 
+// ChangesPermissions reports whether a sets the owner, the group, the mode or the access ACL.
+func (a Attributes) ChangesPermissions() bool {
+	return a.Mode != nil || a.UID != nil || a.GID != nil || a.AccessACL != nil
+}
+
 func isNonEmpty(list *acl.ACL) bool { return list != nil && len(*list) > 0 }
 
 // CheckAttributes returns nil if c may apply changes to inode, by the POSIX rules for truncate,

@@ -147,6 +147,22 @@ func (t *transaction) checkSnapshotRoot(directory *Inode) error {
 	return nil
 }
 
+// IsBeingCreated reports whether snapshot id is between BeginSnapshot and FinishSnapshot.
+func (n *Namespace) IsBeingCreated(id SnapshotID) bool {
+	creating := n.snapshots.Load().findCreating()
+	return creating != nil && creating.ID == id
+}
+
+// IsInLatestSnapshot reports whether the newest snapshot of the cluster contains the live file id.
+func (n *Namespace) IsInLatestSnapshot(id object.FileID) (bool, error) {
+	t, _, err := n.lockInode(id)
+	if err != nil {
+		return false, err
+	}
+	defer t.release()
+	return len(t.findHolders(id, max(t.snapshots.latest, 1)-1)) > 0, nil
+}
+
 // FinishSnapshot makes a snapshot of BeginSnapshot readable.
 func (n *Namespace) FinishSnapshot(id SnapshotID) error {
 	return n.changeSnapshot(id, func(snapshot *Snapshot) { snapshot.State = SnapshotReady })

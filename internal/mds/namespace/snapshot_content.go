@@ -108,6 +108,17 @@ func (n *Namespace) BeginContentClone(source object.FileID) (*ContentClone, erro
 	return clone, nil
 }
 
+// ListCloneHolders returns the snapshots of clone that have not been deleted.
+func (n *Namespace) ListCloneHolders(clone *ContentClone) (snapshots []Snapshot) {
+	table := n.snapshots.Load()
+	for _, span := range clone.holders {
+		for _, snapshot := range table.listHolders(span) {
+			snapshots = append(snapshots, *snapshot)
+		}
+	}
+	return snapshots
+}
+
 // insertContentFile creates the empty content file id for owner. It counts in no quota.
 func (t *transaction) insertContentFile(id object.FileID, owner *Inode, holders holderSet) *Inode {
 	inode := t.insertInode(t.namespace.makeInode(id, owner, &CreateRequest{Type: TypeRegular}, owner.ModifyTime))

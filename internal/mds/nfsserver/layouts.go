@@ -79,6 +79,8 @@ type Layouts interface {
 	ExtendFile(ctx context.Context, client clientstate.Key, file object.FileID, minimumSize uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) error
 	// CopyFile gives the empty file target the content of source, or else changes nothing. It sets the size after change has run.
 	CopyFile(ctx context.Context, client clientstate.Key, source, target object.FileID, hook namespace.BatchHook, change func(target *namespace.Inode, size uint64) error) error
+	// AwaitCapture follows a change that can restrict the access to file. It waits until no snapshot with the earlier access can take later writes.
+	AwaitCapture(file namespace.TypedID)
 	// SeekContent finds the next data or hole. It may report a hole as data, but never data as a hole.
 	SeekContent(ctx context.Context, file object.FileID, offset uint64, seeksHole bool) (*nfs4.SeekResult, error)
 	// RefreshAttributes makes the size and the change attribute cover the writes

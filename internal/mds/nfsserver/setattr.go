@@ -129,6 +129,9 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 	if err != nil {
 		return err
 	}
+	if changes.ChangesPermissions() {
+		defer c.layouts.AwaitCapture(namespace.TypedID{ID: file, Type: inode.Type})
+	}
 	if c.isTakeover(&inode, changes) {
 		// The first record is durable before the change. The second covers the opens during it.
 		c.opens.RecordOpens(file, getUnprivilegedAccess(&inode))

@@ -2,14 +2,17 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -136,5 +139,11 @@ func (b *Backend) GetMirrors(ctx context.Context, id object.FileID) (set admin.M
 		}
 		return err
 	})
+	// An empty file in a snapshot lacks no byte, even if it has no content file.
+	if errors.Is(err, syscall.EIO) && namespace.IsInSnapshot(id) {
+		if inode, inodeErr := b.Namespace.GetInode(id); inodeErr == nil && inode.Size == 0 {
+			set, err = admin.MirrorSet{RequiredMirrorCount: inode.MirrorCount, IsVerified: true}, nil
+		}
+	}
 	return set, b.finishCall(ctx, err)
 }

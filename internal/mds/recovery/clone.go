@@ -18,6 +18,18 @@ import (
 // ErrCloneFailed means that too few servers have made identical clones. The target is still empty.
 var ErrCloneFailed = errors.New("too few data servers have cloned the file")
 
+// CloneWaiter is the kind of caller that waits for the second copy of a clone.
+type CloneWaiter uint8
+
+const (
+	// NoCloneWaiter is the zero CloneWaiter.
+	NoCloneWaiter CloneWaiter = iota
+	// CommandWaiter is an operator's command or a schedule. Its copy precedes those of a rebuild, but yields to live I/O.
+	CommandWaiter
+	// ClientWaiter is a reader or a writer. Its copy is urgent.
+	ClientWaiter
+)
+
 // ClonePlan describes the source of a clone. It is valid only until that file next changes.
 type ClonePlan struct {
 	size uint64
@@ -47,6 +59,10 @@ func (t *mirrorTrust) PlanClone(size uint64) (ClonePlan, error) {
 	}
 	if size > 0 {
 		plan.sources, plan.omitsBlockSource = t.locateAll(sources), t.MayHealDamage()
+		// If the clones differ, the first one is copied over the others, which a full server would refuse.
+		if index := slices.IndexFunc(plan.sources, func(source Location) bool { return t.environment.GetServer(source.Store).IsFull }); index > 0 {
+			plan.sources[0], plan.sources[index] = plan.sources[index], plan.sources[0]
+		}
 	}
 	if !t.IsUnverified && t.Length <= size {
 		plan.verified = &object.Status{Length: t.Length, Digest: t.Digest}
@@ -150,6 +166,7 @@ func (f *File) CompleteClone(outcome CloneOutcome) {
 	} else if len(outcome.complete) < len(f.Mirrors) {
 		f.addEvidence(EvidenceClone, 0)
 	}
+	f.ObserveServers() // The scan of a draining server's files may have ended.
 }
 
 // DropStagedObjects deletes those of staged that have not become mirrors.

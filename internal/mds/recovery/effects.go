@@ -15,7 +15,7 @@ type Effects struct {
 	RemovedBytes uint64
 	// MinimumSize is the size that the inode must at least have.
 	MinimumSize uint64
-	// HasUnknownWriter means that the content has changed since a restored backup, so it loses its set-ID bits.
+	// HasUnknownWriter means that the content has changed since a restored backup, so it loses its set-ID bits, and is not that of its snapshots.
 	HasUnknownWriter bool
 	// TruncatedSize, unless it is zero, is the size to which the file was shortened after a restored backup.
 	TruncatedSize uint64

@@ -77,7 +77,19 @@ func (f *File) DropAllMirrors() {
 // DestroyMirrors is DropAllMirrors for a file that has lost its last reference.
 func (f *File) DestroyMirrors() {
 	if f.OutlivesDeletion {
-		f.effects.Released, f.Mirrors = append(f.effects.Released, f.Mirrors...), nil
+		f.ReleaseMirrors()
 	}
 	f.DropAllMirrors()
+}
+
+// ReleaseMirrors is DropAllMirrors, except that the objects of the mirrors become orphans.
+func (f *File) ReleaseMirrors() {
+	f.effects.Released, f.Mirrors = append(f.effects.Released, f.Mirrors...), nil
+	f.DropAllMirrors()
+}
+
+// HasOnlyLostMirrors reports whether no return of a server can bring back any of the file's data.
+func (f *File) HasOnlyLostMirrors() bool {
+	return len(f.Mirrors) > 0 && len(f.Extras) == 0 &&
+		f.findMirror(func(mirror *Mirror) bool { return mirror.Coverage != CoverageLost && mirror.Coverage != CoverageEmpty }) == nil
 }

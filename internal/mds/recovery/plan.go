@@ -29,6 +29,8 @@ type repairPlanner struct {
 	hasOverlayMetDamage bool
 	// suspensionEnd is zero unless a target is suspended; see copyfailure.go.
 	suspensionEnd time.Time
+	// CloneWaiter is who waits for the second copy of the file, if that is a new clone.
+	CloneWaiter CloneWaiter
 }
 
 // Plan advances the file as far as it can without I/O and returns the next

@@ -191,7 +191,7 @@ func (p *repairPlanner) planCopy(mode object.CopyMode, source, target *Mirror) A
 	}
 	return Action{Kind: ActionCopy, Copy: Copy{
 		Mode: mode, Epoch: p.round.epoch, Source: p.Locate(source), Target: p.Locate(target), Length: source.round.status.Length,
-		Budget: budget, IsUrgent: p.grants.hasWaitingWriter() || mode != object.CopyDifferences,
+		Budget: budget, IsUrgent: p.grants.hasWaitingWriter() || p.CloneWaiter == ClientWaiter || mode != object.CopyDifferences,
 		Prefix: p.trust.choosePrefixForCopy(source, target), IsSourceCurrent: source.ReceivesWrites(), Origin: source.round.origin,
 	}}
 }

@@ -16,8 +16,8 @@ type driver struct {
 	*Scheduler
 	entry *filestate.Entry
 	wake  chan struct{}
-	// heldSlot is the copy semaphore that the driver holds, or nil.
-	heldSlot *copySlots
+	// slot is for the next copy that no client waits for, or nil.
+	slot *slotRequest
 	// reservation is for the start of the next copy that no client waits for, or nil.
 	reservation *reservation
 	// hasEstimatedSpace means that the driver has reserved space for existing targets, and has planned no copy yet.
@@ -147,17 +147,11 @@ func (d *driver) fence(action recovery.Action) (err error) {
 // copy runs a planned copy. One that no client waits for first takes a slot on its
 // target and waits for its pacer. It is planned again after each wait, which therefore blocks no writer.
 func (d *driver) copy(planned recovery.Copy) error {
-	if slots := d.getCopySlots(planned); !planned.IsUrgent && d.heldSlot != slots {
-		d.releaseSlot()
-		isLastCopy := d.entry.GetPriority() == filestate.PriorityLastCopy
-		d.runUnlocked(func() {
-			if slots.acquire(d.ctx, isLastCopy, d.wake) {
-				d.heldSlot = slots
-			}
-		})
-		return nil
-	}
 	if !planned.IsUrgent {
+		if d.entry.File.CloneWaiter == recovery.NoCloneWaiter && !d.requestSlot(planned) {
+			d.awaitSlot()
+			return nil
+		}
 		if delay := d.getStartDelay(planned.Target.Store, planned.Length); delay > 0 {
 			d.wait(time.Now().Add(delay))
 			return nil
@@ -178,6 +172,26 @@ func (d *driver) copy(planned recovery.Copy) error {
 	d.bytesCopied.Add(reply.BytesCopied)
 	file.ApplyCopy(planned, reply, err)
 	return nil
+}
+
+// requestSlot reports whether the driver has a slot. It keeps an earlier request for the same queue, so that the wake-ups for a file's readers do not delay its repair.
+func (d *driver) requestSlot(planned recovery.Copy) bool {
+	slots, isLastCopy := d.getCopySlots(planned), d.entry.GetPriority() == filestate.PriorityLastCopy
+	if d.slot == nil || d.slot.slots != slots || isLastCopy && !d.slot.isLastCopy && !d.slot.isGranted() {
+		d.releaseSlot()
+		d.slot = slots.requestSlot(d.ctx, isLastCopy)
+	}
+	return d.slot.isGranted()
+}
+
+func (d *driver) awaitSlot() {
+	d.runUnlocked(func() {
+		select {
+		case <-d.slot.granted:
+		case <-d.wake:
+		case <-d.ctx.Done():
+		}
+	})
 }
 
 // isCopyAwaited runs in another goroutine, without the entry's lock.
@@ -207,8 +221,8 @@ func (d *driver) endReservation() {
 }
 
 func (d *driver) releaseSlot() {
-	if d.heldSlot != nil {
-		d.heldSlot.release()
-		d.heldSlot = nil
+	if d.slot != nil {
+		d.slot.release()
+		d.slot = nil
 	}
 }

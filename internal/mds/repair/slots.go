@@ -36,16 +36,47 @@ func newCopySlots(class copyClass) *copySlots {
 	return &copySlots{running: make(chan struct{}, limit), lowPriorityWaiter: make(chan struct{}, 1)}
 }
 
-// acquire returns false if ctx ends or interrupt is signaled first.
-func (s *copySlots) acquire(ctx context.Context, isLastCopy bool, interrupt <-chan struct{}) bool {
+// slotRequest keeps its position in the queue of slots, and then its slot, until release is called.
+type slotRequest struct {
+	slots      *copySlots
+	isLastCopy bool
+	// granted is closed once the request has a slot.
+	granted chan struct{}
+	release context.CancelFunc
+}
+
+// requestSlot does not block. The request also ends with ctx.
+func (s *copySlots) requestSlot(ctx context.Context, isLastCopy bool) *slotRequest {
+	ctx, cancel := context.WithCancel(ctx)
+	request := &slotRequest{slots: s, isLastCopy: isLastCopy, granted: make(chan struct{}), release: cancel}
+	go func() {
+		if s.acquire(ctx, isLastCopy) {
+			close(request.granted)
+			<-ctx.Done()
+			<-s.running
+		}
+	}()
+	return request
+}
+
+func (r *slotRequest) isGranted() bool {
+	select {
+	case <-r.granted:
+		return true
+	default:
+		return false
+	}
+}
+
+// acquire returns false if ctx ends first.
+func (s *copySlots) acquire(ctx context.Context, isLastCopy bool) bool {
 	enter := func(semaphore chan<- struct{}) bool {
 		select {
 		case semaphore <- struct{}{}:
 			return true
-		case <-interrupt:
 		case <-ctx.Done():
+			return false
 		}
-		return false
 	}
 	if !isLastCopy {
 		if !enter(s.lowPriorityWaiter) {
@@ -55,5 +86,3 @@ func (s *copySlots) acquire(ctx context.Context, isLastCopy bool, interrupt <-ch
 	}
 	return enter(s.running)
 }
-
-func (s *copySlots) release() { <-s.running }

@@ -18,18 +18,47 @@ type contentKey struct {
 }
 
 // mayDifferFromBackup reports whether the file may lack the content that the backup describes.
-func (r *reconciliation) mayDifferFromBackup() bool {
-	return r.outcome == OutcomeLost || r.outcome == OutcomeUnavailable || r.outcome != OutcomeUnchanged && r.isContentUnknown
+// The MDS decides that for an unavailable file when it adopts a candidate, if the backup has its digest.
+func (r *reconciliation) mayDifferFromBackup(backup *recovery.Record) bool {
+	return r.outcome == OutcomeLost || r.outcome == OutcomeUnavailable && backup.IsUnverified || r.outcome != OutcomeUnchanged && r.isContentUnknown
 }
 
-// detachSnapshots keeps the snapshots of the file id from reading newer content than that of record.
-func (w *fileWalk) detachSnapshots(id object.FileID, record *recovery.Record) error {
-	missing, err := w.names.DetachSharedContent(id)
+// forgetUnfinishedClones precedes reconcileFiles. The MDS would delete the clones that the backup has seen unfinished, but each may since have
+// become the content of a snapshot, or a restored file. Their objects therefore count as those of files that the backup does not know.
+func (w *fileWalk) forgetUnfinishedClones() error {
+	targets, err := w.names.ListInterruptedClones()
 	if err != nil {
 		return err
 	}
+	for _, target := range targets {
+		stored, err := filestate.LoadStoredFile(w.leader, target)
+		if err != nil {
+			return err
+		}
+		var batch metastore.Batch
+		stored.DeleteRecord(&batch)
+		if err := w.names.ForgetUnfinishedClone(target, &batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// detachSnapshots keeps the snapshots of file from reading newer content than that of the backup.
+func (w *fileWalk) detachSnapshots(file *backupFile) error {
+	missing, err := w.names.DetachSharedContent(file.inode.ID)
+	if err != nil || !missing.HasHolders() {
+		return err
+	}
+	record := &file.record
+	if len(record.Mirrors) == 0 || file.inode.Size == 0 || record.Length == 0 && !record.IsUnverified {
+		// Content without data needs no object. No leader has had the term of the restore, so its IDs are unused.
+		w.emptyContentCount++
+		_, err := w.names.AttachContentFile(missing, object.FileID(metastore.GetFirstID(w.summary.Term)+w.emptyContentCount))
+		return err
+	}
 	var key contentKey // No object has this one.
-	if len(record.Mirrors) > 0 && !record.IsUnverified {
+	if !record.IsUnverified {
 		key = contentKey{record.Length, record.Digest}
 	}
 	w.missingByContent[key] = append(w.missingByContent[key], missing)

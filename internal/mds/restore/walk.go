@@ -35,6 +35,8 @@ type fileWalk struct {
 	reportByTrashedFile map[object.FileID]FileReport
 	// missingByContent has the files of snapshots whose clone has not been found.
 	missingByContent map[contentKey][]namespace.MissingContent
+	// emptyContentCount is the number of content files without mirrors that the walk has created.
+	emptyContentCount uint64
 
 	// page holds the next files that have a record.
 	page    []object.FileID
@@ -42,6 +44,9 @@ type fileWalk struct {
 }
 
 func (w *fileWalk) reconcileFiles(ctx context.Context) (err error) {
+	if err := w.forgetUnfinishedClones(); err != nil {
+		return err
+	}
 	for id := object.FileID(0); ; {
 		if id, err = w.findNextFile(ctx, id); err != nil || id == noFile {
 			return err
@@ -138,8 +143,12 @@ func (w *fileWalk) reconcileFile(ctx context.Context, id object.FileID, objects 
 		return err
 	}
 	result := file.reconcile()
-	if isShared && result.mayDifferFromBackup() {
-		if err := w.detachSnapshots(id, &file.record); err != nil {
+	// The MDS deletes a snapshot that the backup has seen unfinished, but it may have been finished since.
+	if inode.IsSnapshotContent() && (file.record.OutlivesDeletion || w.names.IsContentOfUnfinishedSnapshot(&inode)) {
+		result.record.OutlivesDeletion = true
+	}
+	if isShared && result.mayDifferFromBackup(&file.record) {
+		if err := w.detachSnapshots(&file); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
@@ -91,12 +92,18 @@ func (m *Manager) runCreation(request namespace.Snapshot) (namespace.Snapshot, e
 	if err := m.Files.LoadUncommittedFiles(); err != nil {
 		return namespace.Snapshot{}, err
 	}
+	capture := m.Layouts.BeginCapture()
 	snapshot, err := m.Namespace.BeginSnapshot(request)
 	if err != nil {
+		capture.End()
 		return snapshot, err
 	}
 	defer m.releaseDeferredOrphans()
-	if err = m.captureWrittenFiles(snapshot.ID); err == nil {
+	err = m.captureWrittenFiles(snapshot.ID)
+	if pendingClones := capture.End(); err == nil {
+		err = m.awaitSecondCopies(pendingClones)
+	}
+	if err == nil {
 		err = m.Namespace.FinishSnapshot(snapshot.ID)
 	}
 	if err != nil {
@@ -119,7 +126,7 @@ func checkCloneSupport(servers []*serverregistry.View) error {
 // captureWrittenFiles clones the files of snapshot id that had a writer when it began. Any later writer
 // clones its file itself. The second step finds those whose writer had finished before the first one reached them.
 func (m *Manager) captureWrittenFiles(id namespace.SnapshotID) error {
-	if err := m.preserveFiles(m.Files.ListActiveFiles(), m.Layouts.MayChangeWithoutGrant); err != nil {
+	if err := m.preserveFiles(m.Files.ListActiveFiles(), m.Layouts.IsBeingWritten); err != nil {
 		return err
 	}
 	files, err := m.Namespace.ListWrittenFiles(id)
@@ -130,23 +137,38 @@ func (m *Manager) captureWrittenFiles(id namespace.SnapshotID) error {
 }
 
 func (m *Manager) preserveFiles(files []object.FileID, isSelected func(object.FileID) bool) error {
-	clones, ctx := errgroup.WithContext(m.ctx)
-	clones.SetLimit(maxParallelCloneCount)
-	for _, file := range files {
-		clones.Go(func() error {
-			if ctx.Err() != nil || !isSelected(file) {
-				return ctx.Err()
-			}
-			return m.preserveFile(ctx, file)
-		})
-	}
-	return clones.Wait()
+	return runCloneSteps(m.ctx, files, func(ctx context.Context, file object.FileID) error {
+		if !isSelected(file) {
+			return nil
+		}
+		return m.explainCaptureError(file, m.Layouts.PreserveContent(ctx, file))
+	})
 }
 
-func (m *Manager) preserveFile(ctx context.Context, file object.FileID) error {
-	ctx, cancel := context.WithTimeout(ctx, cloneTimeout)
-	defer cancel()
-	err := m.Layouts.PreserveContent(ctx, file)
+func (m *Manager) awaitSecondCopies(clones []layout.PendingClone) error {
+	return runCloneSteps(m.ctx, clones, func(ctx context.Context, clone layout.PendingClone) error {
+		return m.explainCaptureError(clone.GetSource(), clone.AwaitRedundancy(ctx))
+	})
+}
+
+// runCloneSteps calls step for items in parallel, each with cloneTimeout, until one fails.
+func runCloneSteps[Item any](ctx context.Context, items []Item, step func(context.Context, Item) error) error {
+	steps, ctx := errgroup.WithContext(ctx)
+	steps.SetLimit(maxParallelCloneCount)
+	for _, item := range items {
+		steps.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, cloneTimeout)
+			defer cancel()
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return step(ctx, item)
+		})
+	}
+	return steps.Wait()
+}
+
+func (m *Manager) explainCaptureError(file object.FileID, err error) error {
 	// ESTALE means that the file was destroyed, so the snapshot does not contain it.
 	if err == nil || errors.Is(err, syscall.ESTALE) {
 		return nil
@@ -158,7 +180,7 @@ func (m *Manager) preserveFile(ctx context.Context, file object.FileID) error {
 func explainCloneError(err error) error {
 	switch {
 	case errors.Is(err, nfs4.ErrDelay):
-		return fmt.Errorf("its mirrors have been unavailable for %v", cloneTimeout)
+		return fmt.Errorf("its mirrors have been unavailable, or it has had only one, for %v", cloneTimeout)
 	case errors.Is(err, nfs4.ErrNoSpc):
 		return errors.New("its data servers are full")
 	case errors.Is(err, nfs4.ErrIO):

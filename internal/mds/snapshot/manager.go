@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
@@ -14,6 +15,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
+
+const lostContentCheckInterval = time.Second
 
 // Config holds the dependencies of a Manager.
 type Config struct {
@@ -23,6 +26,8 @@ type Config struct {
 	Registry  *serverregistry.Registry
 	// ReleaseFile deletes a file that has no link, unless it is open or retained. ReleaseClosedFile does so also during grace.
 	ReleaseFile, ReleaseClosedFile func(object.FileID)
+	// ListUnrepairableFiles returns files whose repair no expected return of a server can continue.
+	ListUnrepairableFiles func() []object.FileID
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.
 	AwaitInvalidations func()
 	// Confirmed is closed once the metadata is known to be current.
@@ -86,10 +91,38 @@ func (m *Manager) RunCollection(ctx context.Context) error {
 				return err
 			}
 		}
+		m.discardLostContent()
 		select {
+		case <-time.After(lostContentCheckInterval):
 		case <-m.collectionDue:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+	}
+}
+
+// discardLostContent deletes the content files that have no data left. No user can remove them, and the cluster would stay at risk.
+func (m *Manager) discardLostContent() {
+	if len(m.Namespace.ListSnapshots(namespace.SnapshotReady)) == 0 {
+		return
+	}
+	for _, file := range m.ListUnrepairableFiles() {
+		inode, err := m.Namespace.GetInode(file)
+		if err != nil || !inode.IsSnapshotContent() {
+			continue
+		}
+		path, _ := m.Namespace.FindPath(file) // Its snapshots may have been deleted.
+		var isDiscarded bool
+		// After an error, the next check tries again.
+		_ = m.Layouts.UpdateFile(file, func(entry *filestate.Entry) error {
+			if isDiscarded = entry.File.HasOnlyLostMirrors() && m.Namespace.DiscardContentFile(file) == nil; isDiscarded {
+				entry.File.OutlivesDeletion = true
+				m.Files.Destroy(entry)
+			}
+			return nil
+		})
+		if isDiscarded {
+			m.Logger.Warn("a file in a snapshot is lost, and gives EIO", "path", path, "file", file)
 		}
 	}
 }
