@@ -66,7 +66,12 @@ Owners, permissions, times, user xattrs and hard links are kept as by cp -a. Aft
 			if err != nil {
 				return err
 			}
-			return flags.runReplication(command, source, replicate.Tree{Location: transfer.Location{FileSystem: transfer.Local{}, Path: directory}}, directory)
+			fileSystem, err := transfer.OpenConfinedLocal(directory)
+			if err != nil {
+				return err
+			}
+			defer fileSystem.Close()
+			return flags.runReplication(command, source, replicate.Tree{Location: transfer.Location{FileSystem: fileSystem, Path: directory}}, directory)
 		}),
 	}
 	command.Flags().StringVar(&flags.destination.clusterDirectory, "destination-cluster", "", "--cluster of the destination: a `DIRECTORY`")
@@ -74,7 +79,7 @@ Owners, permissions, times, user xattrs and hard links are kept as by cp -a. Aft
 	command.Flags().StringSliceVar(&flags.destination.adminAddresses, "destination-admin-address", nil, "--admin-address of the destination: each `HOST:PORT`")
 	command.Flags().StringVar(&flags.destination.keyPath, "destination-key-file", "", "--key-file of the destination: a `FILE`")
 	command.Flags().StringVar(&flags.destination.certificatePath, "destination-certificate-file", "", "--certificate-file of the destination: a `FILE`")
-	command.Flags().Var(&flags.bytesPerSecond, "bandwidth-limit", "copy at most this size each second; 0 is no limit")
+	command.Flags().Var(&flags.bytesPerSecond, "bandwidth-limit", "copy or compare at most this size each second; 0 is no limit")
 	command.Flags().BoolVarP(&flags.isQuiet, "quiet", "q", false, "print no progress bar")
 	return command
 }
@@ -123,14 +128,19 @@ func (f *replicateFlags) replicateToCluster(command *cobra.Command, source repli
 
 func (f *replicateFlags) runReplication(command *cobra.Command, source, destination replicate.Tree, destinationID string) error {
 	ctx := command.Context()
-	run, err := replicate.Begin(ctx, source, destination, destinationID)
+	limitRate := func(int) {}
+	if f.bytesPerSecond > 0 {
+		limiter := rate.NewLimiter(rate.Limit(f.bytesPerSecond), transfer.MaxProgressBytes)
+		limitRate = func(byteCount int) { _ = limiter.WaitN(ctx, byteCount) } // The copy notices the end of ctx itself.
+	}
+	run, err := replicate.Begin(ctx, source, destination, replicate.Options{DestinationID: destinationID, ReportComparison: limitRate, ReportForeignFile: printError})
 	if errors.Is(err, transfer.ErrReplicaChanged) {
-		return fmt.Errorf("%w; nothing was changed. Undo that, or use an empty directory", err)
+		return fmt.Errorf("%w; nothing was changed. Move the files named above out of it, or use an empty directory", err)
 	} else if err != nil {
 		return err
 	}
 	defer run.Close()
-	summary, err := f.applyPlan(ctx, run.ReplicaPlan)
+	summary, err := f.applyPlan(ctx, run, limitRate)
 	if err == nil && summary.ErrorCount > 0 {
 		err = fmt.Errorf("%s could not be copied", formatCount(summary.ErrorCount, "path"))
 	}
@@ -145,17 +155,15 @@ func (f *replicateFlags) runReplication(command *cobra.Command, source, destinat
 		"Copied %s (%s). %s equals snapshot %s.", formatCount(summary.FileCount, "file"), humanize.IBytes(summary.ByteCount), destination.Path, name)
 }
 
-func (f *replicateFlags) applyPlan(ctx context.Context, plan *transfer.ReplicaPlan) (transfer.Summary, error) {
+func (f *replicateFlags) applyPlan(ctx context.Context, run *replicate.Run, limitRate func(byteCount int)) (transfer.Summary, error) {
 	options := transfer.Options{ReportError: printError, ReportProgress: func(int) {}}
 	if !f.isQuiet && isTerminal(os.Stderr) {
-		defer addProgressBar(&options, plan.CountBytes())()
+		defer addProgressBar(&options, run.CountBytes())()
 	}
-	if reportProgress := options.ReportProgress; f.bytesPerSecond > 0 {
-		limiter := rate.NewLimiter(rate.Limit(f.bytesPerSecond), transfer.MaxProgressBytes)
-		options.ReportProgress = func(byteCount int) {
-			_ = limiter.WaitN(ctx, byteCount) // The copy notices the end of ctx itself.
-			reportProgress(byteCount)
-		}
+	reportProgress := options.ReportProgress
+	options.ReportProgress = func(byteCount int) {
+		limitRate(byteCount)
+		reportProgress(byteCount)
 	}
-	return plan.Apply(ctx, options, func(path string) { printError(fmt.Errorf("skipped %s: it is a device or a socket", path)) })
+	return run.Apply(ctx, options, func(path string) { printError(fmt.Errorf("skipped %s: it is a device or a socket", path)) })
 }

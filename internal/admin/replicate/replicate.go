@@ -1,17 +1,16 @@
 // Package replicate keeps a directory equal to the latest snapshot of a tree in a cluster.
 //
-// Its only state is the names of the tree's snapshots. A run takes a partial snapshot, applies its differences from
-// the earlier ones, renames it to mark the destination as complete, and only then deletes those earlier ones.
+// Its only state is the names of the tree's snapshots. A run takes a partial snapshot, compares the destination with it
+// and with the earlier ones, applies the differences, renames it to mark the destination as complete, and then deletes the earlier ones.
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -19,43 +18,74 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/transfer"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 )
 
-const (
-	timeLayout = "2006-01-02T150405.000Z"
-	// partialSuffix ends the name of a snapshot that the destination may have in part.
-	partialSuffix = ".partial"
-	// completeStatePrefix starts the name of the snapshot that a destination cluster has of its last complete state.
-	completeStatePrefix = "replicated-"
-)
+// completeStatePrefix starts the name of the snapshot that a destination cluster has of its last complete state.
+const completeStatePrefix = "replicated-"
+
+// Operator is the part of the operator API that a replication needs.
+type Operator interface {
+	admin.Snapshots
+	admin.Space
+}
 
 // Tree is one side of a replication.
 type Tree struct {
 	transfer.Location
 	// Snapshots is nil for a local directory.
-	Snapshots admin.Snapshots
+	Snapshots Operator
+}
+
+// checkPath returns an error if the client, whose root an export rule can move, and the operator API take the path for different directories.
+func (t Tree) checkPath(ctx context.Context) error {
+	if t.Snapshots == nil {
+		return nil
+	}
+	info, err := t.FileSystem.Lstat(ctx, t.Path)
+	if err != nil {
+		return err
+	}
+	page, err := t.Snapshots.ReadTreePage(ctx, admin.TreeQuery{Path: []byte(t.Path)})
+	if errors.Is(err, admin.ErrNotFound) || err == nil && len(page.Entries) > 0 && uint64(page.Entries[0].ID) != t.FileSystem.GetIdentity(info).Inode {
+		return fmt.Errorf("the export rule of this host has the option path, so its %s is not the cluster's; expected a rule without that option", t.Path)
+	}
+	return err
+}
+
+// getChangeTime returns the ctime of the tree's root, which is the last file that an update changes.
+func (t Tree) getChangeTime(ctx context.Context) (int64, error) {
+	return t.FileSystem.GetChangeTime(ctx, t.Path, false)
+}
+
+// Options configures Begin.
+type Options struct {
+	// DestinationID identifies the destination directory on this host.
+	DestinationID string
+	// ReportComparison and ReportForeignFile are those of transfer.Replica.
+	ReportComparison  func(byteCount int)
+	ReportForeignFile func(error)
 }
 
 // Run is a replication that has been planned, and has not changed its destination yet.
 type Run struct {
-	*transfer.ReplicaPlan
+	plan                *transfer.ReplicaPlan
 	source, destination Tree
 	// lock excludes other runs with the same destination.
-	lock     net.Listener
-	snapshot admin.Snapshot
+	lock    net.Listener
+	current state
 	// obsolete has the earlier snapshots of the source for this destination.
-	obsolete []admin.Snapshot
+	obsolete []state
 }
 
-// Begin takes a snapshot of source, and checks the existing directory destination. destinationID
-// identifies that directory on this host. The caller must call Close.
-func Begin(ctx context.Context, source, destination Tree, destinationID string) (*Run, error) {
+// Begin takes a snapshot of source, and checks the existing directory destination. The caller must call Close.
+func Begin(ctx context.Context, source, destination Tree, options Options) (*Run, error) {
 	hostname, err := os.Hostname()
 	if err != nil {
 		return nil, err
 	}
-	prefix := fmt.Sprintf("replica-%016x-", xxh3.HashString(hostname+"\x00"+destinationID))
+	prefix := fmt.Sprintf("replica-%016x-", xxh3.HashString(hostname+"\x00"+options.DestinationID))
 	r := &Run{source: source, destination: destination}
 	// The kernel releases an abstract socket when its process is killed.
 	if r.lock, err = new(net.ListenConfig).Listen(ctx, "unix", "@mirrorfs-"+prefix); errors.Is(err, syscall.EADDRINUSE) {
@@ -63,16 +93,7 @@ func Begin(ctx context.Context, source, destination Tree, destinationID string) 
 	} else if err != nil {
 		return nil, err
 	}
-	if r.obsolete, err = listSnapshots(ctx, source, prefix); err == nil {
-		r.snapshot, err = admin.CreateSnapshot(ctx, source.Snapshots, source.Path, prefix+time.Now().UTC().Format(timeLayout)+partialSuffix)
-	}
-	if err == nil {
-		if err = r.planUpdate(ctx); err != nil {
-			// If this fails too, the next run takes the snapshot for a partial state.
-			_ = source.Snapshots.DeleteSnapshot(ctx, r.snapshot.ID)
-		}
-	}
-	if err != nil {
+	if err := r.prepareUpdate(fsclient.WithoutSymlinks(ctx), prefix, options); err != nil {
 		r.Close()
 		return nil, err
 	}
@@ -82,87 +103,71 @@ func Begin(ctx context.Context, source, destination Tree, destinationID string) 
 // Close lets the next run begin.
 func (r *Run) Close() { _ = r.lock.Close() }
 
-func listSnapshots(ctx context.Context, tree Tree, namePrefix string) ([]admin.Snapshot, error) {
-	snapshots, err := tree.Snapshots.ListSnapshots(ctx, admin.SnapshotSelection{Path: []byte(tree.Path)})
-	return slices.DeleteFunc(snapshots, func(snapshot admin.Snapshot) bool {
-		timeText, hasPrefix := strings.CutPrefix(string(snapshot.Name), namePrefix)
-		_, timeErr := time.Parse(timeLayout, strings.TrimSuffix(timeText, partialSuffix))
-		return !hasPrefix || timeErr != nil
-	}), err
-}
-
-func isPartial(snapshot admin.Snapshot) bool {
-	return strings.HasSuffix(string(snapshot.Name), partialSuffix)
-}
-
-// selectStates returns the last complete one of snapshots, if there is one, and all later ones.
-func selectStates(snapshots []admin.Snapshot) []admin.Snapshot {
-	for index, snapshot := range slices.Backward(snapshots) {
-		if !isPartial(snapshot) {
-			return snapshots[index:]
-		}
-	}
-	return snapshots
-}
-
-func isEmptyDirectory(ctx context.Context, directory transfer.Location) (bool, error) {
-	for _, err := range directory.FileSystem.ListDirectory(ctx, directory.Path) {
-		return false, err
-	}
-	return true, nil
-}
-
-func (r *Run) locateSnapshot(snapshot admin.Snapshot) transfer.Location {
-	return transfer.Location{FileSystem: r.source.FileSystem, Path: coherence.JoinSnapshotPath(r.source.Path, string(snapshot.Name))}
-}
-
-func (r *Run) planUpdate(ctx context.Context) error {
-	states := selectStates(r.obsolete)
-	// An emptied destination gets a full copy. It must not count as complete if that is interrupted.
-	if isEmpty, err := isEmptyDirectory(ctx, r.destination.Location); err != nil {
+func (r *Run) prepareUpdate(ctx context.Context, prefix string, options Options) (err error) {
+	if err := cmp.Or(r.source.checkPath(ctx), r.destination.checkPath(ctx)); err != nil {
 		return err
-	} else if isEmpty {
-		if err := deleteSnapshots(ctx, r.source, r.obsolete); err != nil {
-			return err
+	}
+	changeTime, err := r.destination.getChangeTime(ctx)
+	if err != nil {
+		return err
+	}
+	if r.obsolete, err = listStates(ctx, r.source, prefix); err != nil {
+		return err
+	}
+	states := selectStates(r.obsolete)
+	r.current = state{baseName: prefix + time.Now().UTC().Format(timeLayout), isPartial: true}
+	if len(states) > 0 && states[len(states)-1].describesRoot(changeTime) {
+		r.current.verifiedTime = states[len(states)-1].verifiedTime
+	}
+	if r.current.Snapshot, err = admin.CreateSnapshot(ctx, r.source.Snapshots, r.source.Path, r.current.formatName()); err != nil {
+		return err
+	}
+	if r.plan, err = r.planUpdate(ctx, states, options); err != nil {
+		// If this fails too, the next run takes the snapshot for a partial state.
+		_ = r.source.Snapshots.DeleteSnapshot(ctx, r.current.ID)
+		return err
+	}
+	// Otherwise each failed run would leave one more snapshot.
+	for index, isNeeded := range r.plan.ListNeededStates() {
+		if !isNeeded && states[index].isPartial {
+			if err := deleteStates(ctx, r.source, states[index:index+1]); err != nil {
+				return err
+			}
 		}
-		states = nil
 	}
+	return nil
+}
+
+func (r *Run) locateState(earlier state) transfer.Location {
+	return transfer.Location{FileSystem: r.source.FileSystem, Path: coherence.JoinSnapshotPath(r.source.Path, earlier.formatName())}
+}
+
+func (r *Run) planUpdate(ctx context.Context, states []state, options Options) (*transfer.ReplicaPlan, error) {
 	replica := transfer.Replica{
-		Source: r.locateSnapshot(r.snapshot), Destination: r.destination.Location,
-		IsComplete: len(states) == 1 && !isPartial(states[0]), ChangeByPath: map[string]*transfer.ReplicaChange{},
+		Source: r.locateState(r.current), Destination: r.destination.Location, VerifiedTime: r.current.verifiedTime,
+		IsComplete: len(states) == 1 && !states[0].isPartial, ChangeByPath: map[string]*transfer.ReplicaChange{},
+		ReportComparison: options.ReportComparison, ReportForeignFile: options.ReportForeignFile,
 	}
-	var stateIDs []uint64
-	for _, state := range states {
-		replica.States, stateIDs = append(replica.States, r.locateSnapshot(state)), append(stateIDs, state.ID)
-	}
-	if len(states) == 0 || isPartial(states[0]) {
-		stateIDs = append(stateIDs, 0)
-	}
-	for index, id := range stateIDs {
-		if err := r.source.Snapshots.DiffSnapshots(ctx, admin.SnapshotPair{Old: id, New: r.snapshot.ID}, func(difference *admin.SnapshotDifference) error {
+	for index, earlier := range states {
+		replica.States = append(replica.States, r.locateState(earlier))
+		if err := r.source.Snapshots.DiffSnapshots(ctx, admin.SnapshotPair{Old: earlier.ID, New: r.current.ID}, func(difference *admin.SnapshotDifference) error {
 			addChange(replica.ChangeByPath, index, difference)
 			return nil
 		}); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	var err error
-	if len(states) > 0 && r.destination.Snapshots != nil {
-		replica.SuspectPaths, err = r.listDestinationChanges(ctx)
-	}
-	if err == nil {
-		r.ReplicaPlan, err = transfer.PlanReplica(ctx, replica)
-	}
-	return err
+	return transfer.PlanReplica(ctx, replica)
 }
 
 func addChange(changeByPath map[string]*transfer.ReplicaChange, stateIndex int, difference *admin.SnapshotDifference) {
 	changedPath := string(difference.Path)
 	change := changeByPath[changedPath]
 	if change == nil {
-		change = &transfer.ReplicaChange{FileID: uint64(difference.New.ID)}
+		change = &transfer.ReplicaChange{Exists: difference.New.ID != 0}
 		changeByPath[changedPath] = change
 	}
+	change.LastState = stateIndex
 	hasContent := false
 	for _, oldPath := range difference.OldPaths {
 		change.EqualPaths, hasContent = append(change.EqualPaths, string(oldPath)), hasContent || string(oldPath) == changedPath
@@ -172,57 +177,42 @@ func addChange(changeByPath map[string]*transfer.ReplicaChange, stateIndex int, 
 	}
 }
 
-// listDestinationChanges returns the paths of a destination cluster that have changed since its last complete state.
-func (r *Run) listDestinationChanges(ctx context.Context) (paths []string, err error) {
-	snapshots, err := listSnapshots(ctx, r.destination, completeStatePrefix)
-	if snapshots = selectStates(snapshots); err != nil || len(snapshots) == 0 {
-		return nil, err
-	}
-	current, err := admin.CreateSnapshot(ctx, r.destination.Snapshots, r.destination.Path, r.getCompleteStateName()+partialSuffix)
-	if err != nil {
-		return nil, err
-	}
-	err = r.destination.Snapshots.DiffSnapshots(ctx, admin.SnapshotPair{Old: snapshots[0].ID, New: current.ID}, func(difference *admin.SnapshotDifference) error {
-		paths = append(paths, string(difference.Path))
-		return nil
-	})
-	return paths, errors.Join(err, r.destination.Snapshots.DeleteSnapshot(ctx, current.ID))
+// CountBytes returns the total size of the files that Apply will copy.
+func (r *Run) CountBytes() int64 { return r.plan.CountBytes() }
+
+// Apply is transfer.ReplicaPlan.Apply. Finish must follow, unless it returns an error or counts one.
+func (r *Run) Apply(ctx context.Context, options transfer.Options, reportSkip func(path string)) (transfer.Summary, error) {
+	return r.plan.Apply(fsclient.WithoutSymlinks(ctx), options, reportSkip, func() error { return r.recordVerification(ctx) })
 }
 
-func (r *Run) getCompleteStateName() string {
-	return completeStatePrefix + r.snapshot.CreationTime.UTC().Format(timeLayout)
+func (r *Run) recordVerification(ctx context.Context) (err error) {
+	if r.current.verifiedTime, err = r.destination.getChangeTime(ctx); err != nil {
+		return err
+	}
+	return r.source.Snapshots.RenameSnapshot(ctx, admin.Snapshot{ID: r.current.ID, Name: []byte(r.current.formatName())})
 }
 
-// Finish follows an Apply without errors. It returns the name of the source's snapshot that the destination equals.
+// Finish returns the name of the source's snapshot that the destination equals.
 func (r *Run) Finish(ctx context.Context) (name string, err error) {
 	if r.destination.Snapshots != nil {
 		if err := r.replaceCompleteState(ctx); err != nil {
 			return "", err
 		}
 	}
-	name = strings.TrimSuffix(string(r.snapshot.Name), partialSuffix)
-	if err := r.source.Snapshots.RenameSnapshot(ctx, admin.Snapshot{ID: r.snapshot.ID, Name: []byte(name)}); err != nil {
+	r.current.isPartial = false
+	if err := r.recordVerification(ctx); err != nil {
 		return "", err
 	}
-	return name, deleteSnapshots(ctx, r.source, r.obsolete)
+	return r.current.formatName(), deleteStates(ctx, r.source, r.obsolete)
 }
 
 func (r *Run) replaceCompleteState(ctx context.Context) error {
-	earlier, err := listSnapshots(ctx, r.destination, completeStatePrefix)
+	earlier, err := listStates(ctx, r.destination, completeStatePrefix)
 	if err == nil {
-		_, err = admin.CreateSnapshot(ctx, r.destination.Snapshots, r.destination.Path, r.getCompleteStateName())
+		_, err = admin.CreateSnapshot(ctx, r.destination.Snapshots, r.destination.Path, completeStatePrefix+r.current.CreationTime.UTC().Format(timeLayout))
 	}
 	if err != nil {
 		return err
 	}
-	return deleteSnapshots(ctx, r.destination, earlier)
-}
-
-func deleteSnapshots(ctx context.Context, tree Tree, snapshots []admin.Snapshot) error {
-	for _, snapshot := range snapshots {
-		if err := tree.Snapshots.DeleteSnapshot(ctx, snapshot.ID); err != nil {
-			return err
-		}
-	}
-	return nil
+	return deleteStates(ctx, r.destination, earlier)
 }

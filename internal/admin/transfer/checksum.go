@@ -26,10 +26,8 @@ func compareContent(ctx context.Context, source, target entry) (contentState, er
 			isEqual = !isPartial && markerErr == nil
 		}
 	}
-	if isEqual && source.isSymlink() {
-		isEqual, err = haveEqualLinkTargets(ctx, source, target)
-	} else if isEqual && source.info.Mode().IsRegular() {
-		isEqual, err = compareChunks(ctx, source, target, bytes.Equal)
+	if isEqual {
+		isEqual, err = haveEqualContent(ctx, source, target, bytes.Equal)
 	}
 	if err != nil {
 		return contentUncompared, fmt.Errorf("compare %s with %s: %w", source.Path, target.Path, err)
@@ -37,6 +35,17 @@ func compareContent(ctx context.Context, source, target entry) (contentState, er
 		return contentEqual, nil
 	}
 	return contentDifferent, nil
+}
+
+// haveEqualContent compares two files of one type and size.
+func haveEqualContent(ctx context.Context, source, target entry, isMatch func(sourceChunk, targetChunk []byte) bool) (bool, error) {
+	switch {
+	case source.isSymlink():
+		return haveEqualLinkTargets(ctx, source, target)
+	case source.info.Mode().IsRegular():
+		return compareChunks(ctx, source, target, isMatch)
+	}
+	return true, nil
 }
 
 func haveEqualLinkTargets(ctx context.Context, first, second entry) (bool, error) {

@@ -69,6 +69,8 @@ type Identity struct {
 	Device, Inode uint64
 	UID, GID      uint32
 	LinkCount     uint64
+	// ChangeTime is in nanoseconds, and may come from a cache.
+	ChangeTime int64
 }
 
 func (i Identity) isOwnedByCaller() bool {

@@ -207,7 +207,10 @@ func (Local) GetAccessTime(info fs.FileInfo) time.Time {
 // GetIdentity implements FileSystem.
 func (Local) GetIdentity(info fs.FileInfo) Identity {
 	status := info.Sys().(*syscall.Stat_t)
-	return Identity{Device: status.Dev, Inode: status.Ino, UID: status.Uid, GID: status.Gid, LinkCount: uint64(status.Nlink)} //nolint:unconvert // Nlink has 32 bits on arm64.
+	return Identity{
+		Device: status.Dev, Inode: status.Ino, UID: status.Uid, GID: status.Gid, ChangeTime: status.Ctim.Nano(),
+		LinkCount: uint64(status.Nlink), //nolint:unconvert // Nlink has 32 bits on arm64.
+	}
 }
 
 func wrapPathError(operation, path string, err error) error {

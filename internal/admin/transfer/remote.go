@@ -200,7 +200,7 @@ func (remote) GetAccessTime(info fs.FileInfo) time.Time {
 
 func (r remote) GetIdentity(info fs.FileInfo) Identity {
 	attributes := info.Sys().(*client.Attributes)
-	return Identity{Inode: attributes.FileID, UID: attributes.UID, GID: attributes.GID, LinkCount: uint64(attributes.LinkCount)}
+	return Identity{Inode: attributes.FileID, UID: attributes.UID, GID: attributes.GID, LinkCount: uint64(attributes.LinkCount), ChangeTime: attributes.ChangeTime.UnixNano()}
 }
 
 // remoteFile binds the blocking calls of a file to one context.

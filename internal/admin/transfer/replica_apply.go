@@ -1,117 +1,240 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"slices"
-
-	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
 )
 
-// Apply makes the destination equal to the source, durably. As Copy does, it continues after a file has failed, and counts that in the Summary.
-// reportSkip receives the devices and sockets, which it omits.
-func (p *ReplicaPlan) Apply(ctx context.Context, options Options, reportSkip func(path string)) (Summary, error) {
+const (
+	ownerPermissions = 0o700
+	// checkpointInterval bounds the work whose files the run after a killed one reads again.
+	checkpointInterval = 10 * time.Second
+)
+
+// replicaUpdate is the state of one Apply.
+type replicaUpdate struct {
+	*copier
+	// hasUnknownAttributes means that only its ctime may show that a target differs from its source.
+	hasUnknownAttributes atomic.Bool
+}
+
+// Apply makes the destination equal to the source, durably. As Copy does, it continues after a path has failed, and counts that in the Summary.
+// reportSkip receives the devices and sockets, which it omits. Until the result is complete, saveCheckpoint is
+// called from time to time, when the ctime of the destination's root is a valid Replica.VerifiedTime.
+func (p *ReplicaPlan) Apply(ctx context.Context, options Options, reportSkip func(path string), saveCheckpoint func() error) (Summary, error) {
 	options.IsRecursive, options.IsArchive = true, true
-	c := &copier{options: options}
-	for _, file := range p.files {
-		if !isReplicable(file.names[0].source.info) {
-			reportSkip(file.names[0].source.Path)
+	u := &replicaUpdate{copier: &copier{options: options}}
+	for _, node := range p.listNodes() {
+		if node.err != nil {
+			u.recordAttributeError(ctx, node.err)
+		} else if node.source.info != nil && !isReplicable(node.source.info) {
+			reportSkip(node.source.Path)
 		}
 	}
 	bottomUp := slices.Clone(p.levels)
 	slices.Reverse(bottomUp)
-	var err error
-	applyByLevel := func(levels [][]*replicaNode, apply func(*replicaNode, context.Context) error) {
-		for index := 0; index < len(levels) && err == nil; index++ {
-			err = applyInParallel(ctx, levels[index], func(ctx context.Context, node *replicaNode) error { return apply(node, ctx) })
+	applyByLevel := func(levels [][]*replicaNode, apply func(context.Context, *replicaNode)) {
+		for _, level := range levels {
+			_ = applyInParallel(ctx, level, func(node *replicaNode) { // The end of ctx is returned below.
+				if node.err == nil && node.needsUpdate {
+					apply(ctx, node)
+				}
+			})
 		}
 	}
-	applyByLevel(p.levels, (*replicaNode).openDirectory)
-	applyByLevel(bottomUp, func(node *replicaNode, ctx context.Context) error { return node.removeObsoleteTarget(ctx, false) })
-	applyByLevel(p.levels, (*replicaNode).createDirectory)
-	if err == nil {
-		err = applyInParallel(ctx, p.files, func(ctx context.Context, file *replicaFile) error {
-			c.recordError(ctx, p.replicateFile(ctx, c, file))
-			return nil
+	applyByLevel(p.levels, u.openDirectory)
+	stagingDirectories := stageRenamedFiles(ctx, p.files)
+	applyByLevel(bottomUp, u.removeObsoleteTarget)
+	applyByLevel(p.levels, u.createDirectory)
+	stopCheckpoints := p.startCheckpoints(ctx, u, saveCheckpoint)
+	// The renamed files come first, because they have no name in the destination until then.
+	for _, isRenamed := range [...]bool{true, false} {
+		_ = applyInParallel(ctx, p.files, func(file *replicaFile) {
+			if file.isRenamed() == isRenamed {
+				u.replicateFile(ctx, file)
+			}
 		})
-	}
-	applyByLevel(bottomUp, func(node *replicaNode, ctx context.Context) error { return node.removeObsoleteTarget(ctx, true) })
-	applyByLevel(bottomUp, func(node *replicaNode, ctx context.Context) error {
-		if node.source.isDirectory() {
-			c.recordError(ctx, c.replaceAttributes(ctx, node.source, node.target.Location))
-			c.updateSummary(func(summary *Summary) { summary.DirectoryCount++ })
+		for _, directory := range stagingDirectories {
+			u.recordError(ctx, directory.FileSystem.Remove(ctx, directory.Path))
 		}
-		return nil
+		stagingDirectories = nil
+	}
+	stopCheckpoints()
+	applyByLevel(bottomUp, u.finishDirectory)
+	if ctx.Err() == nil && u.summary.ErrorCount > 0 && !u.hasUnknownAttributes.Load() {
+		u.recordError(ctx, saveCheckpoint())
+	}
+	return u.summary, context.Cause(ctx)
+}
+
+// startCheckpoints calls saveCheckpoint in each checkpointInterval, until the call of the function that it returns.
+func (p *ReplicaPlan) startCheckpoints(ctx context.Context, u *replicaUpdate, saveCheckpoint func() error) (stop func()) {
+	if slices.ContainsFunc(p.listNodes(), func(node *replicaNode) bool { return node.hasContent && !node.hasMetadata && node.looksCurrent() }) {
+		return func() {}
+	}
+	stopped := make(chan struct{})
+	var task sync.WaitGroup
+	task.Go(func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(checkpointInterval):
+			}
+			// A failed checkpoint only makes the next run read more.
+			root, err := statEntry(ctx, p.Destination, false)
+			if err == nil && !u.hasUnknownAttributes.Load() &&
+				root.FileSystem.SetAttributes(ctx, root.Path, Permissions{Mode: root.info.Mode()}, Times{Modify: root.info.ModTime()}) == nil {
+				_ = saveCheckpoint()
+			}
+		}
 	})
-	return c.summary, err
+	return func() {
+		close(stopped)
+		task.Wait()
+	}
 }
 
-const ownerPermissions = 0o700
-
-// openDirectory lets the owner change the entries of an existing directory.
-func (n *replicaNode) openDirectory(ctx context.Context) (err error) {
-	if n.target.isDirectory() && n.target.info.Mode()&ownerPermissions != ownerPermissions {
-		err = n.target.FileSystem.SetAttributes(ctx, n.target.Path, Permissions{Mode: n.target.info.Mode() | ownerPermissions}, Times{Modify: n.target.info.ModTime()})
+func (u *replicaUpdate) recordAttributeError(ctx context.Context, err error) {
+	if err != nil {
+		u.hasUnknownAttributes.Store(true)
+		u.recordError(ctx, err)
 	}
-	for _, temporary := range n.temporaries {
-		err = errors.Join(err, temporary.FileSystem.Unlink(ctx, temporary.Path))
-	}
-	return err
 }
 
-// removeObsoleteTarget removes a target that no rename can replace, if its isLinkSource has the given value.
-func (n *replicaNode) removeObsoleteTarget(ctx context.Context, isLinkSource bool) error {
-	if n.change == nil || n.target.info == nil || n.isLinkSource != isLinkSource || isReplicable(n.source.info) && n.source.isDirectory() == n.target.isDirectory() {
-		return nil
+// openDirectory lets the owner change the entries of an existing directory. One that gets
+// other permissions is private until then, so that the former ones expose no new entry.
+func (*replicaUpdate) openDirectory(ctx context.Context, node *replicaNode) {
+	target := node.target
+	if !target.isDirectory() {
+		return
 	}
-	return n.target.FileSystem.Remove(ctx, n.target.Path)
+	// A failure here shows in the steps that need the permissions, and in finishDirectory.
+	mode := target.info.Mode() | ownerPermissions
+	if node.hasContent && !node.hasMetadata && (!hasPermissionsOf(target, node.source) || !hasReplicatedOwnerOf(target, node.source)) {
+		mode = fs.ModeDir | ownerPermissions
+		_ = target.FileSystem.SetOwner(ctx, target.Path, uint32(os.Geteuid()), target.getIdentity().GID, false)
+	}
+	if mode != target.info.Mode() {
+		_ = target.FileSystem.SetAttributes(ctx, target.Path, Permissions{Mode: mode}, Times{Modify: target.info.ModTime()})
+	}
 }
 
-func (n *replicaNode) createDirectory(ctx context.Context) error {
-	if !n.source.isDirectory() || n.target.isDirectory() {
-		return nil
+// stageRenamedFiles links each renamed file into a private directory, so that its former name can be removed or replaced. That
+// directory is in the nearest one above the new name, and so normally in its quota. A file that cannot be linked there is copied.
+func stageRenamedFiles(ctx context.Context, files []*replicaFile) (directories []Location) {
+	directoryByParent := map[*replicaNode]Location{}
+	for _, file := range files {
+		if !file.isRenamed() {
+			continue
+		}
+		parent := file.names[0].parent
+		for !parent.hasContent {
+			parent = parent.parent
+		}
+		directory, exists := directoryByParent[parent]
+		if !exists {
+			directory = makeTemporaryLocation(parent.target.join(temporaryPrefix))
+			if directoryByParent[parent] = directory; directory.FileSystem.Mkdir(ctx, directory.Path, ownerPermissions) == nil {
+				directories = append(directories, directory)
+			}
+		}
+		file.staged = makeTemporaryLocation(directory.join(temporaryPrefix))
 	}
-	return n.target.FileSystem.Mkdir(ctx, n.target.Path, ownerPermissions)
+	_ = applyInParallel(ctx, files, func(file *replicaFile) { // The caller notices the end of ctx.
+		if file.isRenamed() && file.staged.FileSystem.Link(ctx, file.existing.target.Path, file.staged.Path) != nil {
+			file.existing = nil
+		}
+	})
+	return directories
 }
 
-// getReplacedTarget returns the target of a file as it is after removeObsoleteTarget.
-func (n *replicaNode) getReplacedTarget() entry {
-	if n.target.isDirectory() {
-		return entry{Location: n.target.Location}
+func (u *replicaUpdate) removeObsoleteTarget(ctx context.Context, node *replicaNode) {
+	if node.isTargetObsolete() {
+		node.err = node.target.FileSystem.Remove(ctx, node.target.Path)
+		u.recordError(ctx, node.err)
+		node.target.info = nil
 	}
-	return n.target
 }
 
-func (p *ReplicaPlan) replicateFile(ctx context.Context, c *copier, file *replicaFile) (err error) {
-	first := file.names[0]
-	linkedPath := cmp.Or(file.existingPath, first.path)
-	linked := p.Destination.appendPath(linkedPath)
-	switch isRegular := first.source.info.Mode().IsRegular(); {
-	case !isReplicable(first.source.info):
-		return nil
-	case isRegular && file.existingPath != "":
-		err = c.replaceAttributes(ctx, first.source, linked)
-	case isRegular:
-		err = c.copyVerified(ctx, first.source, first.target)
-	case file.existingPath == "":
-		err = c.copyFile(ctx, first.source, entry{Location: linked})
+func (u *replicaUpdate) createDirectory(ctx context.Context, node *replicaNode) {
+	if node.source.isDirectory() && !node.target.isDirectory() {
+		if node.err = node.parent.err; node.err == nil {
+			node.err = node.target.FileSystem.Mkdir(ctx, node.target.Path, ownerPermissions)
+			u.recordError(ctx, node.err)
+		}
+	}
+}
+
+func (u *replicaUpdate) finishDirectory(ctx context.Context, node *replicaNode) {
+	if node.source.isDirectory() {
+		u.recordAttributeError(ctx, u.replaceAttributes(ctx, node.source, node.target.Location))
+		u.updateSummary(func(summary *Summary) { summary.DirectoryCount++ })
+	}
+}
+
+func (u *replicaUpdate) replicateFile(ctx context.Context, file *replicaFile) {
+	source := file.names[0].source
+	// linked is a target that has the file, once there is one.
+	var linked Location
+	switch {
+	case !isReplicable(source.info):
+		return
+	case file.isRenamed():
+		linked = file.staged
+		defer func() { u.recordError(ctx, linked.FileSystem.Unlink(ctx, linked.Path)) }()
+	case file.existing != nil:
+		linked = file.existing.target.Location
+	}
+	if file.existing != nil && file.existing.needsAttributes() {
+		u.recordAttributeError(ctx, u.replaceAttributes(ctx, source, linked))
 	}
 	for _, name := range file.names {
-		if err == nil && name.path != linkedPath {
-			err = c.linkFile(ctx, name.source, linked, name.getReplacedTarget())
+		if name.err != nil || name.parent.err != nil || !file.isRenamed() && file.isLinked(name) {
+			continue
+		}
+		var err error
+		if linked.FileSystem != nil {
+			err = u.linkFile(ctx, name.source, linked, name.target)
+			// As in cp, the link is reported as missing, but the name gets its content.
+			if !errors.Is(err, syscall.EXDEV) && !errors.Is(err, syscall.EMLINK) {
+				u.recordTargetError(ctx, name, err)
+				continue
+			}
+			if u.recordTargetError(ctx, name, fmt.Errorf("copy %s as a separate file: %w", name.source.Path, err)); name.hasContent && !name.needsAttributes() {
+				continue
+			}
+		}
+		if source.info.Mode().IsRegular() {
+			err = u.copyVerified(ctx, name.source, name.target)
+		} else {
+			err = u.copyFile(ctx, name.source, entry{Location: name.target.Location})
+		}
+		if u.recordTargetError(ctx, name, err); err == nil && linked.FileSystem == nil {
+			linked = name.target.Location
 		}
 	}
-	return err
 }
 
-// replaceAttributes is copyAttributes for a file or a directory that may have other xattrs. It makes target durable.
+// recordTargetError records the failure to replace the target of name.
+func (u *replicaUpdate) recordTargetError(ctx context.Context, name *replicaNode, err error) {
+	if name.hasContent && !name.hasMetadata {
+		u.recordAttributeError(ctx, err)
+	} else {
+		u.recordError(ctx, err)
+	}
+}
+
+// replaceAttributes is copyAttributes for a target that may have other xattrs. It makes a regular file or a directory durable.
 func (c *copier) replaceAttributes(ctx context.Context, source entry, location Location) error {
 	target, err := statEntry(ctx, location, false)
 	if err != nil {
@@ -119,6 +242,9 @@ func (c *copier) replaceAttributes(ctx context.Context, source entry, location L
 	}
 	if target.info.Mode().Type() != source.info.Mode().Type() {
 		return fmt.Errorf("%w: %s has another type", ErrReplicaChanged, target.Path)
+	}
+	if !target.info.Mode().IsRegular() && !target.info.IsDir() {
+		return c.copyAttributes(ctx, source, location)
 	}
 	const ownerReadWrite = 0o600
 	if mode := target.info.Mode(); mode&ownerReadWrite != ownerReadWrite {
@@ -130,72 +256,18 @@ func (c *copier) replaceAttributes(ctx context.Context, source entry, location L
 	for name := range maps.Keys(xattrs) {
 		err = errors.Join(err, target.FileSystem.RemoveXattr(ctx, target.Path, name))
 	}
-	return errors.Join(err, changeDurably(location, func() error { return c.copyAttributes(ctx, source, location) }))
+	return errors.Join(err, changeDurably(ctx, location, func() error { return c.copyAttributes(ctx, source, location) }))
 }
 
 // changeDurably syncs a local file after change, which may take away the right to open it. A cluster needs no sync.
-func changeDurably(location Location, change func() error) error {
-	if location.FileSystem != (Local{}) {
+func changeDurably(ctx context.Context, location Location, change func() error) error {
+	if _, isRemote := location.FileSystem.(remote); isRemote {
 		return change()
 	}
-	file, err := os.Open(location.Path)
+	// O_NONBLOCK keeps a FIFO that has replaced the file from blocking the open.
+	file, err := location.FileSystem.Open(ctx, location.Path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return err
 	}
-	return errors.Join(change(), file.Sync(), file.Close())
-}
-
-// copyVerified replaces target by a copy of the regular file source, once that is durable and has been read back.
-func (c *copier) copyVerified(ctx context.Context, source, target entry) error {
-	input, err := c.openSource(ctx, source)
-	if err != nil {
-		return err
-	}
-	defer input.Close()
-	output, err := createTemporary(ctx, source, target)
-	if err != nil {
-		return err
-	}
-	defer output.removeUnpublished(ctx)
-	hash := xxh3.New()
-	byteCount, err := c.copyChunks(ctx, io.TeeReader(input, hash), output.file, writeSparse)
-	if err = cmp.Or(err, output.file.Close()); err == nil && byteCount != source.info.Size() {
-		err = fmt.Errorf("read %d bytes, expected %d", byteCount, source.info.Size())
-	}
-	if err == nil {
-		err = c.finishVerified(ctx, source, output, hash.Sum128())
-	}
-	if err != nil {
-		return fmt.Errorf("copy %s to %s: %w", source.Path, target.Path, err)
-	}
-	c.updateSummary(func(summary *Summary) {
-		summary.FileCount++
-		summary.ByteCount += uint64(byteCount)
-	})
-	return nil
-}
-
-func (c *copier) finishVerified(ctx context.Context, source entry, output *outputFile, expectedHash xxh3.Uint128) error {
-	written, err := output.FileSystem.Open(ctx, output.Path, os.O_RDONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer written.Close()
-	if err := changeDurably(output.Location, func() error { return c.copyAttributes(ctx, source, output.Location) }); err != nil {
-		return err
-	}
-	if local, isLocal := written.(*os.File); isLocal {
-		_ = unix.Fadvise(int(local.Fd()), 0, 0, unix.FADV_DONTNEED) // Without it, only the cached pages are verified.
-	}
-	buffer := chunkPool.Get().(*[chunkSize]byte)
-	defer chunkPool.Put(buffer)
-	hash := xxh3.New()
-	// The wrapper hides WriteTo, which would ignore the buffer.
-	if _, err := io.CopyBuffer(hash, struct{ io.Reader }{written}, buffer[:]); err != nil {
-		return err
-	}
-	if hash.Sum128() != expectedHash {
-		return &fs.PathError{Op: "verify", Path: output.Path, Err: errors.New("the data that was read back differs from the source")}
-	}
-	return output.publish(ctx)
+	return errors.Join(change(), file.(*os.File).Sync(), file.Close())
 }

@@ -18,6 +18,15 @@ const (
 	maxLocationDepth = 12
 )
 
+type refusesSymlinksKey struct{}
+
+// WithoutSymlinks returns a context whose calls give ELOOP where they would follow a symbolic link.
+func WithoutSymlinks(ctx context.Context) context.Context {
+	return context.WithValue(ctx, refusesSymlinksKey{}, true)
+}
+
+func refusesSymlinks(ctx context.Context) bool { return ctx.Value(refusesSymlinksKey{}) != nil }
+
 // location names a file as a handle and the names to look up from it. The
 // lookups travel in the same compound as the request, and fail at a symbolic link.
 type location struct {
@@ -76,7 +85,7 @@ func (c *Client) locate(ctx context.Context, components []string, followSymlinks
 			current = attributes.Handle
 			continue
 		}
-		if symlinkCount++; symlinkCount > maxSymlinkCount {
+		if symlinkCount++; symlinkCount > maxSymlinkCount || refusesSymlinks(ctx) {
 			return location{}, syscall.ELOOP
 		}
 		target, err := c.ReadlinkHandle(ctx, attributes.Handle)
@@ -169,6 +178,9 @@ func (c *Client) followSymlink(ctx context.Context, name string) (string, error)
 	attributes, err := c.resolveLeaf(ctx, name)
 	if err != nil || !attributes.isSymlink() {
 		return name, err
+	}
+	if refusesSymlinks(ctx) {
+		return name, syscall.ELOOP
 	}
 	target, err := c.ReadlinkHandle(ctx, attributes.Handle)
 	if errors.Is(err, syscall.ESTALE) {

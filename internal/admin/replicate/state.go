@@ -1,0 +1,82 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+)
+
+const (
+	timeLayout = "2006-01-02T150405.000Z"
+	// verifiedTimeSeparator precedes state.verifiedTime in a name.
+	verifiedTimeSeparator = "_"
+	partialSuffix         = ".partial"
+)
+
+// state is a snapshot whose name says what is known about a destination.
+type state struct {
+	admin.Snapshot
+	// baseName is a prefix and a time.
+	baseName string
+	// verifiedTime is the ctime that the destination's root had when all its files were last checked, or 0.
+	verifiedTime int64
+	// isPartial means that the destination may have the snapshot in part.
+	isPartial bool
+}
+
+func (s state) formatName() string {
+	name := s.baseName
+	if s.verifiedTime != 0 {
+		name = fmt.Sprint(name, verifiedTimeSeparator, s.verifiedTime)
+	}
+	if s.isPartial {
+		name += partialSuffix
+	}
+	return name
+}
+
+// describesRoot reports whether a root with changeTime is that of the destination which was
+// checked. Another disk, an older image of the same one and a restored cluster have other ctimes.
+func (s state) describesRoot(changeTime int64) bool {
+	return changeTime == s.verifiedTime || s.isPartial && changeTime > s.verifiedTime
+}
+
+// listStates returns the snapshots of tree whose names are those of a state with namePrefix, oldest first.
+func listStates(ctx context.Context, tree Tree, namePrefix string) (states []state, err error) {
+	snapshots, err := tree.Snapshots.ListSnapshots(ctx, admin.SnapshotSelection{Path: []byte(tree.Path)})
+	for _, snapshot := range snapshots {
+		name, isPartial := strings.CutSuffix(string(snapshot.Name), partialSuffix)
+		baseName, verifiedTimeText, _ := strings.Cut(name, verifiedTimeSeparator)
+		verifiedTime, _ := strconv.ParseInt(verifiedTimeText, 10, 64) // Any other text fails the comparison of the names.
+		parsed := state{snapshot, baseName, verifiedTime, isPartial}
+		timeText, hasPrefix := strings.CutPrefix(baseName, namePrefix)
+		if _, timeErr := time.Parse(timeLayout, timeText); hasPrefix && timeErr == nil && parsed.formatName() == string(snapshot.Name) {
+			states = append(states, parsed)
+		}
+	}
+	return states, err
+}
+
+// selectStates returns the last complete one of states, if there is one, and all later ones.
+func selectStates(states []state) []state {
+	for index, candidate := range slices.Backward(states) {
+		if !candidate.isPartial {
+			return states[index:]
+		}
+	}
+	return states
+}
+
+func deleteStates(ctx context.Context, tree Tree, states []state) error {
+	for _, obsolete := range states {
+		if err := tree.Snapshots.DeleteSnapshot(ctx, obsolete.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,33 @@
+# replicate trusted that its destination was as it had left it
+
+**Found by.** The independent tests of the operator's tools, of the manual's workflows and of the outside contracts.
+
+**Symptom.** `replicate` printed "equals snapshot" for a replica that lacked files for good: after a run with the backup disk unmounted, with disks in rotation, after a
+metadata restore of either cluster, and after an interruption and a removal. Other untouched replicas were refused for ever, and each failed run left a snapshot.
+
+**Cause.** The state was bound only to the host name and the path, and only changed paths were examined, by size and mtime.
+
+**Fix.** Each run lists the whole destination beside the new snapshot. The state's name has the ctime of the destination's root at the last check. A file with a later ctime
+is compared by content, and so is every file if the root has another ctime or the state has none, as with a replica of the fourth release. A missing file is copied, other
+attributes or links are corrected, and a file whose content no state has is named and refused. A partial state is deleted once no file of the destination depends on it.
+A renamed file is linked into a private directory first, and copied if that fails. A failed path stops no other.
+
+**Rejected.**
+
+| Option | Why |
+|---|---|
+| The state's name in an xattr of the root | It finds no edit, makes the root unequal, and is copied with a tree. |
+| A hash of all inode numbers and ctimes | After any interruption it can only say that something differs, so every file would be read. |
+| A state for each disk | Disks could rotate, but a retired disk would retain its snapshot for ever. |
+| Recording the ctime only at the end of a run | A first copy that is stopped each morning would spend each night on reading the previous night's files. A run records it every 10 s. |
+
+**Remaining.** A change that is made during a run, and keeps the size, mtime, mode and owner, is taken for the run's own. A disk that returns with an outdated file is refused
+until that file is removed, because no snapshot has its content any longer.
+
+**Cost.** A run's time now depends on the size of the tree, and it keeps each directory and linked name in memory. The first run after the upgrade reads both trees.
+
+**Tests.** `TestEverySuccessfulReplicationLeavesAnEqualDestination`, `TestReplicateReadsAReplicaThatThePreviousReleaseHasConfirmed`, and in `operator/`:
+`replicate-reports-stale-directory-as-equal`, `replicate-accepts-rotated-disk`, `replicate-accepts-outdated-destination-cluster`, `replicate-accepts-replica-newer-than-restored-source`,
+`replicate-fills-replaced-disk-with-changes-only`, `replicate-misses-removed-directory-after-interruption`, `resumed-replicate-skips-replaced-hard-link`, `replicate-misses-changed-permissions`,
+`replicate-rejects-its-own-file-with-early-mtime`, `interrupted-replicate-never-resumes-after-symlink`, `new-backup-disk-stops-replication`, `replicate-fails-for-move-between-quotas`,
+`failed-replicate-runs-accumulate-snapshots` and `replicate-resends-renamed-file`.
