@@ -127,6 +127,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [An MDS that served no client reported itself as ready](unconfirmed-mds-reports-ready.md)
 - [Rollbacks of the metadata that no log witness revealed](undetected-metadata-rollbacks.md)
 - [A repaired old disk was taken for an old one again](witness-ahead-after-rollback.md)
+- [A key rotation stopped the dedicated witness](key-reload-stops-witness.md)
 
 </details>
 
@@ -608,6 +609,9 @@ Each section starts with the current design of its mechanism. The decisions that
 ## Snapshots
 
 - [Snapshots of directory trees](snapshots.md)
+- [replicate trusted that its destination was as it had left it](replicate-trusts-destination.md)
+- [replicate reached files and trees outside its destination](replicate-leaves-destination.md)
+- [A change of the interval deleted scheduled snapshots](interval-change-deletes-scheduled-snapshots.md)
 
 ## Backup and restore
 
@@ -709,6 +713,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [verify read every hole](verify-reads-holes.md)
 - [`verify` reported a deleted file](verify-reports-deleted-file.md)
 - [verify reported a moved mirror](verify-reports-moved-mirror.md)
+- [An export rule with an IPv6 zone lost its options](export-rule-with-zone-loses-options.md)
+- [host add hung on a pipe](host-add-hangs-on-pipe.md)
 
 </details>
 

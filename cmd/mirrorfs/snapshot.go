@@ -247,6 +247,17 @@ It deletes no other snapshot.`,
 				return errors.New("pass --every with a positive duration, or --remove")
 			}
 			treePath := toRemotePath(arguments[0])
+			if !isRemoval && !command.Flags().Changed("keep") {
+				schedules, err := operator.ListSnapshotSchedules(command.Context())
+				if err != nil {
+					return err
+				}
+				for _, existing := range schedules {
+					if string(existing.Path) == path.Join("/", treePath) {
+						keptCount = decimalCount(existing.KeptCount)
+					}
+				}
+			}
 			schedule := admin.SnapshotSchedule{Path: []byte(treePath), Interval: interval, KeptCount: uint32(min(keptCount, math.MaxUint32))}
 			if err := operator.SetSnapshotSchedule(command.Context(), schedule); err != nil {
 				return err
@@ -259,7 +270,7 @@ It deletes no other snapshot.`,
 		}),
 	}
 	command.Flags().DurationVar(&interval, "every", 0, "the interval between two snapshots")
-	command.Flags().Var(&keptCount, "keep", "the number of scheduled snapshots to keep")
+	command.Flags().Var(&keptCount, "keep", "the number of scheduled snapshots to keep; without this flag, an existing schedule keeps its number")
 	command.Flags().BoolVar(&isRemoval, "remove", false, "remove the schedule, and keep its snapshots")
 	command.MarkFlagsMutuallyExclusive("every", "remove")
 	return command

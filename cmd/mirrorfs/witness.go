@@ -20,8 +20,9 @@ Data servers are witnesses too, so only a cluster with two failure domains needs
 place, names and attributes stay changeable after the loss of either domain. SIGHUP reloads the cluster key.`,
 		Example: `  mirrorfs witness --directory /var/lib/mirrorfs/witness --key-file cluster.key \
     --admin-address 192.0.2.1:7401 --control-listen 192.0.2.30:7404`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return options.runWitness(command.Context(), global) },
+		Args:   cobra.NoArgs,
+		PreRun: ignoreHangups,
+		RunE:   func(command *cobra.Command, _ []string) error { return options.runWitness(command.Context(), global) },
 	}
 	flags, config := command.Flags(), &options.config
 	flags.StringVar(&options.directory, "directory", "", "keep the witness's disk state in `DIRECTORY` (required)")

@@ -102,6 +102,9 @@ func (c *Client) RevokeHost(ctx context.Context, request RevokeHostRequest) (rev
 // IssueCertificateFile issues a certificate for the host name, registers it, and then publishes it at path.
 // The private key never leaves this process. It replaces no file but a certificate of the same host.
 func (c *Client) IssueCertificateFile(ctx context.Context, key clusterkey.Key, name, path string) (added HostCertificate, err error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() && !info.IsDir() {
+		return added, fmt.Errorf("output file %s is a pipe or a device, expected a regular file", path)
+	}
 	issued, err := hostcert.NewAuthority(key).IssueCertificate(name)
 	if err != nil {
 		return added, err

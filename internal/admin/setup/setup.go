@@ -48,7 +48,7 @@ type Cluster struct {
 // templateValues are the fields of configTemplate.
 type templateValues struct {
 	NFSAddresses, AdminAddresses, Members, Exports, Disks []string
-	KeyPath, MDSDirectory, DSDirectory                    string
+	KeyPath, MDSDirectory, DSDirectory, WitnessDirectory  string
 }
 
 // Create writes the key and the configuration file into directory, which must
@@ -85,6 +85,7 @@ func (c Cluster) renderConfig(keyPath string) ([]byte, error) {
 	values := templateValues{
 		Exports: c.Exports, Disks: c.Disks, KeyPath: keyPath,
 		MDSDirectory: filepath.Join(c.StateDirectory, "mds"), DSDirectory: filepath.Join(c.StateDirectory, "ds"),
+		WitnessDirectory: filepath.Join(c.StateDirectory, "witness"),
 	}
 	if len(c.Exports) == 0 {
 		for _, rule := range export.GetDefaultRules() {

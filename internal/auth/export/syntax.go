@@ -110,6 +110,10 @@ func (r *Rule) setPath(directory string) error {
 }
 
 func parseNetwork(text string) (netip.Prefix, error) {
+	// netip would take the rest of the text for the zone, and then drop it.
+	if strings.Contains(text, "%") {
+		return netip.Prefix{}, fmt.Errorf("network %q has a zone, expected an address without %%", text)
+	}
 	network, err := netip.ParsePrefix(text)
 	if address, addressErr := netip.ParseAddr(text); addressErr == nil {
 		network, err = netip.PrefixFrom(address, address.BitLen()), nil
