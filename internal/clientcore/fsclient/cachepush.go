@@ -3,6 +3,7 @@ package fsclient
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -90,6 +91,24 @@ func (c *Client) recordReminder(version coherence.FileVersion) {
 			s.pushRecoveryCount.Store(c.CountRecoveries())
 		}
 	}
+}
+
+// requireRepeatedPush makes the next awaitPushes push the file again, and wait for the versions up to change.
+func (s *fileState) requireRepeatedPush(change uint64) {
+	s.remindedChange.Store(max(s.remindedChange.Load(), change))
+	s.pushRecoveryCount.Store(math.MaxUint64)
+}
+
+// repeatResizePush returns once the other hosts' kernels have this client's truncate. The mutex must not be held.
+func (s *fileState) repeatResizePush(ctx context.Context) error {
+	err := s.client.call(ctx, func(compound *nfs4client.Compound) {
+		compound.Add(&s.putFH, nil)
+		compound.Add(&nfs4.AwaitPushesArgs{RepeatsPush: true, IsResize: true}, nil)
+	})
+	if errors.Is(err, syscall.ESTALE) {
+		return nil
+	}
+	return err
 }
 
 // awaitPushes returns once the other hosts' kernels have this client's saved changes. The mutex must not be held.

@@ -32,6 +32,11 @@ func (c *Client) setAttributes(ctx context.Context, handle Handle, file *File, u
 		case err != nil:
 			return Attributes{}, err
 		case wasExecuted:
+			if change.isReplay && update.Size != nil {
+				if err := state.repeatResizePush(ctx); err != nil {
+					return Attributes{}, err
+				}
+			}
 			return change.getAttributes()
 		}
 	}
@@ -75,6 +80,8 @@ type attachedChange struct {
 	status        nfs4.Status
 	hasAttributes bool
 	attributes    nfs4.GetAttrResult
+	// isReplay means that the reply has not waited for the pushes of the update and the change.
+	isReplay bool
 	// isFinished is guarded by state.mutex, and publishes the preceding results.
 	isFinished bool
 	// isOutcomeUnknown means that the change may have been executed, and must not be sent again.
@@ -196,6 +203,9 @@ func (a *attachedChange) canFollow(operations []nfs4.Operation) bool {
 }
 
 func (a *attachedChange) applyReply(compound *nfs4client.Compound) {
+	if a.isReplay = compound.IsReplay(); a.isReplay && a.state.update.committed.Count > 0 {
+		a.state.requireRepeatedPush(a.state.update.versionResult.Attributes.Change)
+	}
 	a.isUpdateDone = a.state.update.ApplyResults(compound.SelectResults(1, a.updateEnd))
 	if compound.SuccessCount < a.updateEnd {
 		return

@@ -61,6 +61,11 @@ func (c *Compound) HasSucceeded(opcode nfs4.Opcode) bool {
 	return slices.ContainsFunc(c.Operations[:c.SuccessCount], func(o nfs4.Operation) bool { return o.Args.Opcode() == opcode })
 }
 
+// IsReplay reports whether a restarted server has answered from its replay record, before this client's reclaim.
+func (c *Compound) IsReplay() bool {
+	return c.sequenceResult.StatusFlags&nfs4.SequenceRestartReclaimNeeded != 0
+}
+
 // SelectResults returns the outcome of Operations[start:end]. All operations before start must have succeeded.
 func (c *Compound) SelectResults(start, end int) Results {
 	if c.SuccessCount < end {

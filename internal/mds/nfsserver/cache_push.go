@@ -55,6 +55,17 @@ func (c *compound) savesContent(arguments nfs4.Args) bool {
 	return false
 }
 
+// isResizeOperation returns plannedPush.isResize for an operation that savesContent.
+func isResizeOperation(arguments nfs4.Args) bool {
+	switch args := arguments.(type) {
+	case *nfs4.SetAttrArgs, *nfs4.AllocateArgs, *nfs4.CloneArgs:
+		return true
+	case *nfs4.AwaitPushesArgs:
+		return args.IsResize
+	}
+	return false
+}
+
 // findChangedRange returns offsets that enclose the bytes which an operation has changed.
 // size is read after that operation, so it can include another client's later extension.
 func findChangedRange(arguments nfs4.Args, size uint64) (start, end uint64) {
@@ -109,7 +120,7 @@ func (c *compound) planPush(arguments nfs4.Args) {
 		c.recordChangeInGrace(file)
 		planned.isAwaited, planned.mayMissReceiver = true, c.mayMissReceiver(file)
 		planned.clients = c.opens.ListOtherPushReceivers(c.client, file)
-		planned.isResize = arguments.Opcode() == nfs4.OpSetAttr || arguments.Opcode() == nfs4.OpAllocate || arguments.Opcode() == nfs4.OpClone
+		planned.isResize = isResizeOperation(arguments)
 	}
 	if len(planned.clients) == 0 && !planned.mayMissReceiver {
 		return
@@ -142,7 +153,9 @@ func (c *compound) deliverPushes() {
 		}
 	}
 	for index, planned := range c.revealed.pushes {
-		if planned.isAwaited {
+		if c.revealed.skipsPushWaits {
+			_ = c.sendReminder(planned.version) // It serves the clients that ignore nfs4.SequenceRestartReclaimNeeded.
+		} else if planned.isAwaited {
 			c.awaitPush(planned, deliveries[index].AwaitOutcome())
 		}
 	}
@@ -197,7 +210,7 @@ func (c *compound) askForConfirmation(confirmation coherence.FileVersion) cachel
 // confirmPushes executes AWAIT_PUSHES.
 func (c *compound) confirmPushes(args *nfs4.AwaitPushesArgs) error {
 	file, err := c.getCurrentFile()
-	if err != nil {
+	if err != nil || args.IsResize {
 		return err
 	}
 	confirmation := coherence.FileVersion{File: file, Kind: coherence.PushConfirmation, Change: args.Change}

@@ -63,6 +63,8 @@ type compound struct {
 	hasRequest bool
 	// replayed is the record of the change that this compound made earlier.
 	replayed *replayRecord
+	// isReplayDeferred means that an operation has failed with NFS4ERR_DELAY because of blocksReclaim.
+	isReplayDeferred bool
 	// hasReplayRecord means that this execution has submitted such a record.
 	hasReplayRecord bool
 	// isReplyHeld means that the reply must wait for the log witnesses.

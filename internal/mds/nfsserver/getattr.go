@@ -141,6 +141,10 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	isProvisional := err == nil && mask.Has(nfs4.AttrProvisionalSize) && c.layouts.HasUnfinishedWrites(file)
 	var minimumSize uint64
 	if err == nil && !c.current.isWritten && !isProvisional && !mask.Intersect(contentAttributes).IsEmpty() {
+		if c.blocksReclaim() && c.layouts.HasUnfinishedWrites(file) {
+			c.isReplayDeferred = true
+			return nil, nfs4.ErrDelay
+		}
 		minimumSize, err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
 	}
 	if c.current.openCause == openedOnRequest && (err != nil || c.layouts.CheckAttributeAccess(c.client, file) != nil) {

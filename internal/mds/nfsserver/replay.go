@@ -170,11 +170,17 @@ func (c *compound) handleLostSession() {
 	c.setClient(record.client)
 	c.acceptLostSequence()
 	c.executeFrom(1)
+	c.avoidReplayWaits()
 }
 
 func (c *compound) acceptLostSequence() {
 	highestSlotID := max(c.sequence.SlotID, c.sequence.HighestSlotID)
+	var statusFlags uint32
+	if c.blocksReclaim() {
+		statusFlags = nfs4.SequenceRestartReclaimNeeded
+	}
 	c.reply.AppendResult(nfs4.OpSequence, nfs4.OK, &nfs4.SequenceResult{
+		StatusFlags:         statusFlags,
 		SessionID:           c.sequence.SessionID,
 		SequenceID:          c.sequence.SequenceID,
 		SlotID:              c.sequence.SlotID,

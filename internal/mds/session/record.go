@@ -85,7 +85,7 @@ func (m *Manager) saveRecord(c *client) {
 func (m *Manager) saveAbsentTimes(now time.Time) {
 	for _, key := range m.grace.ListMissingClients() {
 		c := m.findClient(key)
-		if absentTime := m.grace.GetAbsentTime(now, key); c.id == 0 && absentTime > c.absentTime {
+		if absentTime := m.grace.GetAbsentTime(now, key); c.id == 0 && c.replyDelayTime.Load() == nil && absentTime > c.absentTime {
 			c.absentTime = absentTime
 			m.submitRecord(c)
 		}

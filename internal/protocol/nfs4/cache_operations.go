@@ -68,6 +68,8 @@ type AwaitPushesArgs struct {
 	Change uint64
 	// RepeatsPush then pushes the whole file as a commit does, because a restart has discarded the pushes that were not delivered.
 	RepeatsPush bool
+	// IsResize makes that push one of a truncate, and ignores Change. It follows only a reply with SequenceRestartReclaimNeeded.
+	IsResize bool
 }
 
 // Opcode implements Args.
@@ -76,5 +78,16 @@ func (*AwaitPushesArgs) Opcode() Opcode { return OpAwaitPushes }
 // CodeXDR implements xdr.Value.
 func (v *AwaitPushesArgs) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.Change)
-	xdr.Bool(c, &v.RepeatsPush)
+	const noPush, commitPush, resizePush = 0, 1, 2
+	var repeatedPush uint32 = noPush
+	if v.IsResize {
+		repeatedPush = resizePush
+	} else if v.RepeatsPush {
+		repeatedPush = commitPush
+	}
+	if xdr.Uint32(c, &repeatedPush); repeatedPush > resizePush {
+		c.FailInvalid("repeated push", repeatedPush)
+	} else if c.IsDecoding() {
+		v.RepeatsPush, v.IsResize = repeatedPush != noPush, repeatedPush == resizePush
+	}
 }
