@@ -12,7 +12,7 @@ import (
 
 // Backend executes operator calls. An error that wraps ErrNotFound,
 // ErrBadRequest or ErrUnavailable reaches the caller with that cause. No call
-// waits for a copy, and a call may be repeated if its reply is lost.
+// waits for a copy. A call may be repeated after an ErrUnavailable or an election, but not after its caller has returned.
 type Backend interface {
 	Audit
 	Exports

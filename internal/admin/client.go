@@ -140,7 +140,7 @@ func (c *Client) call(ctx context.Context, path string, parameters, reply any) e
 	if err != nil {
 		return fmt.Errorf("encode the body of %s: %w", path, err)
 	}
-	return c.callWithRetries(ctx, func(address string) error { return c.callMember(ctx, address, path, body, reply) })
+	return c.callPath(ctx, path, func(ctx context.Context, address string) error { return c.callMember(ctx, address, path, body, reply) })
 }
 
 // callWithRetries tries the members in turn, until one is available or RetryTimeout has elapsed.
@@ -193,6 +193,9 @@ func sendRequest(ctx context.Context, httpClient *http.Client, address, path str
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
 	httpRequest.Header.Set(actorHeader, formatActor())
+	if ticket, hasTicket := ctx.Value(ticketKey{}).(string); hasTicket {
+		httpRequest.Header.Set(ticketHeader, ticket)
+	}
 	response, err := httpClient.Do(httpRequest)
 	if err != nil {
 		return nil, classifyTransportError(address, err)
@@ -207,7 +210,11 @@ func sendRequest(ctx context.Context, httpClient *http.Client, address, path str
 	}
 	var failure errorReply
 	if json.Unmarshal(replyBody, &failure) != nil {
-		return nil, fmt.Errorf("%s at %s: unexpected HTTP status %s", path, address, response.Status)
+		err := fmt.Errorf("%s at %s: unexpected HTTP status %s", path, address, response.Status)
+		if response.StatusCode == http.StatusNotFound {
+			err = fmt.Errorf("%w: %w", err, errUnknownCall)
+		}
+		return nil, err
 	}
 	return nil, &remoteError{message: failure.Message, cause: causeByHTTPStatus[response.StatusCode]}
 }

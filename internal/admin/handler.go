@@ -68,7 +68,7 @@ func NewHandler(backend Backend) http.Handler {
 	registerStopChecks(mux, backend)
 	registerTrash(mux, backend)
 	registerAudit(mux, backend)
-	return attachActors(mux)
+	return attachActors(attachTickets(mux))
 }
 
 // NewLeaderlessHandler is NewHandler for a member whose election is blocked. Each
@@ -79,9 +79,10 @@ func NewLeaderlessHandler(backend LeaderlessBackend) http.Handler {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
 		writeError(writer, fmt.Errorf("%w: %s", ErrUnavailable, backend.GetWaitReason()))
 	})
+	handler := attachTickets(mux)
 	return http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
 		writer.Header().Set("Connection", "close")
-		mux.ServeHTTP(writer, httpRequest)
+		handler.ServeHTTP(writer, httpRequest)
 	})
 }
 
@@ -106,7 +107,7 @@ func registerCall[Request, Reply any](mux *http.ServeMux, path string, execute f
 		if !decodeParameters(writer, httpRequest, &parameters) {
 			return
 		}
-		reply, err := execute(httpRequest.Context(), parameters)
+		reply, err := executeOnce(httpRequest, func() (Reply, error) { return execute(httpRequest.Context(), parameters) })
 		if err != nil {
 			writeError(writer, err)
 			return

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -22,6 +24,17 @@ func NewIndirectCallClient(config ClientConfig) *Client {
 // ExecuteIndirectCall implements Backend.
 func (c *Client) ExecuteIndirectCall(ctx context.Context, call object.IndirectCall) (object.IndirectResult, error) {
 	var result object.IndirectResult
-	err := c.call(ctx, indirectCallPath, call, &result)
+	body, err := json.Marshal(call)
+	if err != nil {
+		return result, fmt.Errorf("encode the body of %s: %w", indirectCallPath, err)
+	}
+	attempt := func(ctx context.Context, address string) error {
+		return c.callMember(ctx, address, indirectCallPath, body, &result)
+	}
+	if call.Procedure == object.IndirectWrite || call.Procedure == object.IndirectCommit {
+		err = c.callWithTickets(ctx, attempt)
+	} else {
+		err = c.callWithRetries(ctx, func(address string) error { return attempt(ctx, address) })
+	}
 	return result, err
 }

@@ -33,7 +33,7 @@ func registerStream[Request, Item any](mux *http.ServeMux, path string, execute 
 		messages := make(chan streamMessage[Item], 256)
 		go func() {
 			last := streamMessage[Item]{Status: http.StatusOK}
-			if err := execute(ctx, parameters, func(item *Item) error {
+			if err := executeStreamOnce(httpRequest, func(send func(*Item) error) error { return execute(ctx, parameters, send) }, func(item *Item) error {
 				messages <- streamMessage[Item]{Item: item}
 				return ctx.Err()
 			}); err != nil {
@@ -43,6 +43,28 @@ func registerStream[Request, Item any](mux *http.ServeMux, path string, execute 
 		}()
 		writeStream(writer, messages)
 	})
+}
+
+// executeStreamOnce is executeOnce for a stream. The result of a changing call is the list of its items.
+func executeStreamOnce[Item any](httpRequest *http.Request, execute func(send func(*Item) error) error, send func(*Item) error) error {
+	if httpRequest.Header.Get(ticketHeader) == "" {
+		return execute(send)
+	}
+	isExecuted := false
+	items, err := executeOnce(httpRequest, func() (items []*Item, err error) {
+		isExecuted = true
+		err = execute(func(item *Item) error {
+			items = append(items, item)
+			return send(item)
+		})
+		return items, err
+	})
+	for index := 0; !isExecuted && index < len(items); index++ {
+		if err := send(items[index]); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // writeStream ignores write errors. They mean that the caller has disconnected, which ends the context of the call.
@@ -68,7 +90,7 @@ func callStream[Item any](ctx context.Context, c *Client, path string, parameter
 		return fmt.Errorf("encode the body of %s: %w", path, err)
 	}
 	var finalErr error
-	err = c.callWithRetries(ctx, func(address string) error {
+	err = c.callPath(ctx, path, func(ctx context.Context, address string) error {
 		hasItems := false
 		err := readStream(ctx, c, address, path, body, func(item *Item) error {
 			hasItems = true
