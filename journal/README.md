@@ -165,6 +165,7 @@ Each section starts with the current design of its mechanism. The decisions that
 <details><summary>Bugs and smaller decisions</summary>
 
 - [A dead job's truncate cut its retry's output](abandoned-change-runs-late.md)
+- [A delayed request to the operator API ran after its call had ended](delayed-operator-request.md)
 - [An expired lease discarded the writes to a file with mode 444](expired-lease-fails-read-only-file.md)
 - [A deletion destroyed a file that a client with an expired lease had open](expired-lease-loses-deleted-file.md)
 - [A dead host's deleted file caused ENOSPC during grace](kept-file-fills-cluster-in-grace.md)
@@ -174,6 +175,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [The permission of a reclaim](reclaim-permission.md)
 - [A removed file caused ENOSPC during grace](removed-file-fills-cluster-in-grace.md)
 - [One file's reopen blocked a whole client](reopen-blocks-session.md)
+- [A replayed truncate kept its own mount from reclaiming](replay-blocks-reclaim.md)
 - [A create that had taken effect gave `ENOENT`](repeated-create-misses-moved-directory.md)
 - [A repeated create erased another client's saved append](repeated-create-truncates.md)
 - [A create that was answered on a lost session blocked readers for 80 s](replayed-create-blocks-readers.md)
