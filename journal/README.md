@@ -611,6 +611,10 @@ Each section starts with the current design of its mechanism. The decisions that
 ## Snapshots
 
 - [Snapshots of directory trees](snapshots.md)
+- [Writers waited behind a rebuild for a snapshot's clone](clone-waits-behind-rebuild.md)
+- [A metadata restore did not know clones and retained files](restore-ignores-clones.md)
+- [A snapshot shared mirrors that still differed](snapshot-shares-undecided-mirrors.md)
+- [A snapshot had the old mode with data that was written after `chmod`](snapshot-takes-writes-after-chmod.md)
 - [replicate trusted that its destination was as it had left it](replicate-trusts-destination.md)
 - [replicate reached files and trees outside its destination](replicate-leaves-destination.md)
 - [A change of the interval deleted scheduled snapshots](interval-change-deletes-scheduled-snapshots.md)

@@ -156,7 +156,15 @@ func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, err
 		}
 		c.ReleaseUnlinkedFile(result.Orphan)
 	}
+	c.awaitCaptureOfUnlinked(result.Removed)
 	return &nfs4.RemoveResult{ChangeInfo: toChangeInfo(result.Change)}, nil
+}
+
+// awaitCaptureOfUnlinked omits a removed directory, which had no file left.
+func (c *compound) awaitCaptureOfUnlinked(file namespace.TypedID) {
+	if file.Type == namespace.TypeRegular {
+		c.layouts.AwaitCapture(file)
+	}
 }
 
 func (c *compound) removeName(location namespace.Location) (namespace.RemoveResult, error) {
@@ -210,6 +218,9 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 	}
 	if result.Orphan != 0 {
 		c.ReleaseUnlinkedFile(result.Orphan)
+	}
+	if c.awaitCaptureOfUnlinked(result.Replaced); source.Directory != target.Directory {
+		c.layouts.AwaitCapture(result.Moved)
 	}
 	return &nfs4.RenameResult{Source: toChangeInfo(result.Source), Target: toChangeInfo(result.Target)}, nil
 }
