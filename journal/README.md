@@ -347,6 +347,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A file got its former size after its mirrors had timed out](timed-out-mirrors-hide-synced-size.md)
 - [After a touch, a Linux host's close moved the mtime](touch-makes-linux-close-move-mtime.md)
 - [O_TRUNC through a former name still destroyed the renamed file](truncating-open-escapes-name-history.md)
+- [A restart during a size refresh cost a Linux host its locks](restart-in-size-refresh-loses-lock.md)
 - [A removal that the history lacked counted as none](unknown-removal-counts-as-none.md)
 
 </details>

@@ -244,6 +244,7 @@ func (c *compound) executeSequence() {
 	c.setClient(c.request.GetClient())
 	c.sessions.RecordCertificate(&c.request, c.connection, c.peer.certificate)
 	c.applyDataPath()
+	c.endSkippedReclaim()
 	c.mayFollowSkippedFlush = c.skipsFlushInRecovery() && c.sizeRefreshes.RecordRequest(c.startTime, c.client, c.sequence.SlotID)
 	c.credentials.HasUnknownGroups = c.credentials.HasUnknownGroups && !c.profile.Has(clientstate.ChecksPermissions)
 	c.beginUsage()

@@ -10,6 +10,9 @@ func (c *compound) executeOperation(args nfs4.Args) (xdr.Value, error) {
 	if c.sequence != nil && c.awaitFiles() != nil {
 		return nil, nfs4.ErrDelay
 	}
+	if err := c.checkSkippedReclaim(args); err != nil {
+		return nil, err
+	}
 	if err := c.checkReadOnly(args); err != nil {
 		return nil, err
 	}

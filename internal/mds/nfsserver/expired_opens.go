@@ -20,7 +20,7 @@ func (k stateKeeper) RecordMissedGrace(client clientstate.Key, ownerID string) {
 
 // getLateReclaimer returns the client's identity for a reclaim outside its grace period, and otherwise zero.
 func (c *compound) getLateReclaimer(isReclaim bool) clientstate.Identity {
-	if !isReclaim || c.sessions.IsInGrace(c.client) {
+	if !isReclaim || c.sessions.IsInGrace(c.client) || c.isRepeatingReclaim() {
 		return 0
 	}
 	return clientstate.Identity(c.request.ComputeIdentityHash())

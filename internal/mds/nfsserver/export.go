@@ -61,7 +61,8 @@ func squashID(id uint32) uint32 {
 // checkReclaimPermission keeps a reclaim, which ignores the caller's permissions,
 // from bypassing root squash: some identity other than root's must have the access, or have had it at the open.
 func (c *compound) checkReclaimPermission(inode *namespace.Inode, access openstate.Share) error {
-	if access &^= getUnprivilegedAccess(inode); c.peer.access.TrustsRoot || access == 0 || access&^c.opens.GetRecordedAccess(c.client, inode.ID) == 0 {
+	if access &^= getUnprivilegedAccess(inode); c.peer.access.TrustsRoot || access == 0 ||
+		access&^c.opens.GetRecordedAccess(c.client, inode.ID)&^c.opens.GetAccess(c.client, inode.ID) == 0 {
 		return nil
 	}
 	return nfs4.ErrAccess

@@ -96,8 +96,8 @@ func (c *compound) isLinuxTruncateByName(inode *namespace.Inode, mask nfs4.Bitma
 
 // isStateRecovery reports whether a Linux host restores an open that it has lost, as with its lease. A refusal would
 // be final for its descriptors. Linux asks for nfs4.AttrMDSThreshold only in the OPEN of a system call.
-func (o *opening) isStateRecovery() bool {
-	return slices.ContainsFunc(o.operations[o.nextIndex:], func(following operation) bool {
+func (c *compound) isStateRecovery() bool {
+	return slices.ContainsFunc(c.operations[c.nextIndex:], func(following operation) bool {
 		args, isGetAttr := following.args.(*nfs4.GetAttrArgs)
 		return isGetAttr && !args.Mask.Has(nfs4.AttrMDSThreshold)
 	})

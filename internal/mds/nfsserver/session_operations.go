@@ -1,6 +1,7 @@
 package nfsserver
 
 import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -27,6 +28,9 @@ func (c *compound) createSession(args *nfs4.CreateSessionArgs) (*nfs4.CreateSess
 		return nil, err
 	}
 	c.connection.conn.MarkAuthenticated()
+	if c.opens.GetReclaimPhase(session.GetSessionOwner(result.SessionID)) == openstate.ReclaimRepeating {
+		c.sessions.DestroyOtherSessions(result.SessionID) // Linux would refuse their callbacks.
+	}
 	if c.sessions.HasUnchangedRecord(result.SessionID) {
 		c.skipCommitWait()
 	}
@@ -62,13 +66,18 @@ func (c *compound) completeReclaim(args *nfs4.ReclaimCompleteArgs) error {
 		_, err := c.getCurrentFile()
 		return err
 	}
+	if c.isRepeatingReclaim() {
+		c.protectKilledWrites(c.client)
+		c.completeOpenReclaim()
+		return nil
+	}
 	if err := c.sessions.CompleteReclaim(&c.request); err != nil {
 		return err
 	}
 	c.returnUndeliveredGrants()
 	c.layouts.CompleteReclaim(c.client)
 	c.protectKilledWrites(c.client)
-	c.opens.CompleteReclaim(c.client)
+	c.completeOpenReclaim()
 	c.opens.DiscardExpiredLocks(c.getLateReclaimer(true))
 	return nil
 }
@@ -77,6 +86,7 @@ func (c *compound) completeReclaim(args *nfs4.ReclaimCompleteArgs) error {
 // uses of state only after its RECLAIM_COMPLETE.
 func (c *compound) checkGrace(isReclaim bool) error {
 	switch {
+	case isReclaim && c.isRepeatingReclaim():
 	case isReclaim && !c.sessions.IsInGrace(c.client):
 		return c.checkLateReclaim()
 	case isReclaim:

@@ -26,6 +26,8 @@ type record struct {
 	// access is that of the opens after RecordOpens, and otherwise zero.
 	access   Share
 	confined confinedOpens
+	// lockingOwnerHashes identifies the opens under which locks were taken.
+	lockingOwnerHashes []uint64
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
@@ -41,6 +43,7 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 	}
 	if c.FormatVersion >= 3 {
 		r.confined.CodeXDR(c)
+		xdr.SliceFunc(c, &r.lockingOwnerHashes, MaxLockCount, xdr.Uint64[uint64])
 	}
 }
 
@@ -74,8 +77,11 @@ func (h *holder) buildRecord() *record {
 		deny |= o.deny
 	}
 	var locks []rangelock.Lock
+	var lockingOwnerHashes []uint64
 	for _, owner := range h.lockOwners {
-		locks = append(locks, owner.locks...)
+		if len(owner.locks) > 0 {
+			locks, lockingOwnerHashes = append(locks, owner.locks...), append(lockingOwnerHashes, owner.open.ownerHash)
+		}
 	}
 	var access Share
 	if h.recordsAccess {
@@ -87,7 +93,7 @@ func (h *holder) buildRecord() *record {
 	if deny == 0 && len(locks) == 0 && access == 0 && h.confined.access == 0 {
 		return nil
 	}
-	return &record{deny: deny, locks: locks, access: access, confined: h.confined}
+	return &record{deny: deny, locks: locks, access: access, confined: h.confined, lockingOwnerHashes: slices.Compact(lockingOwnerHashes)}
 }
 
 // saveRecord submits or deletes the record of h, and updates f.recorded and the lock counts.

@@ -27,6 +27,8 @@ type clientIndex struct {
 	unreclaimedFiles []object.FileID
 	// lockCount is the number of locked ranges. It needs no mutex.
 	lockCount atomic.Int64
+	// reclaimPhase is a ReclaimPhase.
+	reclaimPhase, completedReclaimCount atomic.Int32
 }
 
 func (t *Table) findIndex(client clientstate.Key) *clientIndex {

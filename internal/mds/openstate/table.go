@@ -237,13 +237,24 @@ func (t *Table) HasState(client clientstate.Key) bool {
 
 // CompleteReclaim discards the locks and denials that client did not reclaim.
 func (t *Table) CompleteReclaim(client clientstate.Key) {
+	t.completeReclaim(client, func(*holder) bool { return false })
+}
+
+func (t *Table) completeReclaim(client clientstate.Key, keepsRecord func(*holder) bool) {
 	index := t.findIndex(client)
 	if index == nil {
 		return
 	}
+	var keptFiles []object.FileID
+	defer func() { index.keepSkippedFiles(keptFiles) }()
 	for _, id := range index.takeUnreclaimedFiles() {
 		f := t.lockFile(id)
 		h := f.holderByClient[client]
+		if keepsRecord(h) {
+			keptFiles = append(keptFiles, id)
+			t.unlockFile(f)
+			continue
+		}
 		if client == anyReclaimer {
 			t.recordOpens(f)
 		}
