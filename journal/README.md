@@ -166,6 +166,7 @@ Each section starts with the current design of its mechanism. The decisions that
 
 - [A dead job's truncate cut its retry's output](abandoned-change-runs-late.md)
 - [A delayed request to the operator API ran after its call had ended](delayed-operator-request.md)
+- [A wrong wall clock emptied the trash and reordered deletions](wall-clock-steps.md)
 - [An expired lease discarded the writes to a file with mode 444](expired-lease-fails-read-only-file.md)
 - [A deletion destroyed a file that a client with an expired lease had open](expired-lease-loses-deleted-file.md)
 - [A dead host's deleted file caused ENOSPC during grace](kept-file-fills-cluster-in-grace.md)

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/bootclock"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -44,6 +45,8 @@ type Request struct {
 	onDelay func()
 	// changeTime is when an unanswered attempt first held an operation that needsReplayRecord, or zero.
 	changeTime time.Time
+	// changeBootTime is the same moment by bootclock. The monotonic clock stops while the host is suspended.
+	changeBootTime time.Duration
 }
 
 // Compound is a request together with its reply. Operation 0 is SEQUENCE.
@@ -127,7 +130,7 @@ func (s *Session) send(ctx context.Context, request *Request) (*Compound, error)
 		if err != nil {
 			return nil, err
 		}
-		if !request.changeTime.IsZero() && time.Since(request.changeTime) >= nfs4.ReplayRetention {
+		if !request.changeTime.IsZero() && max(time.Since(request.changeTime), bootclock.ReadClock()-request.changeBootTime) >= nfs4.ReplayRetention {
 			return nil, ErrOutcomeUnknown
 		}
 		earlierChangeTime := request.changeTime
@@ -157,7 +160,7 @@ func (s *Session) sendOn(ctx context.Context, table *slotTable, request *Request
 		e := &exchange{session: s, table: table, slot: acquired, request: *request}
 		e.build()
 		if request.changeTime.IsZero() && e.isChange() {
-			request.changeTime = time.Now().Round(0) // The monotonic clock stops while the host is suspended.
+			request.changeTime, request.changeBootTime = time.Now(), bootclock.ReadClock()
 		}
 		err = e.complete(ctx)
 		if IsAbandoned(err) {

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/auditlog"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // Log is the audit log during one leadership term. It is safe for concurrent use.
@@ -18,13 +20,17 @@ import (
 // Invariant: the positions of this term follow termStart without a hole, and the entry of each is submitted
 // eventually. Batches can be submitted out of that order, so a reader stops at the first absent position.
 type Log struct {
+	// ReadClock gives the times of the entries. It can be replaced before the first use of the Log.
+	ReadClock func() time.Time
+
 	leader       *metastore.Leader
 	termStart    auditlog.Position
 	commandCount atomic.Uint64
 
-	// appendMutex is a leaf lock. It makes the times ascend with the positions.
+	// appendMutex precedes only the lock of ReadClock. It makes storedEntry.highestTime ascend with the positions.
 	appendMutex  sync.Mutex
 	lastPosition auditlog.Position
+	highestTime  int64
 
 	// retentionMutex keeps the expiry from deleting entries during a read.
 	retentionMutex sync.RWMutex
@@ -38,11 +44,49 @@ type Log struct {
 // Open returns the log of leader's term, and completes the entries of commands that an earlier term has interrupted.
 func Open(leader *metastore.Leader) (*Log, error) {
 	termStart := auditlog.Position(metastore.GetFirstID(leader.Term()))
-	l := &Log{leader: leader, termStart: termStart, lastPosition: termStart, retention: retentionRecord{duration: auditlog.DefaultRetention}}
+	l := &Log{ReadClock: time.Now, leader: leader, termStart: termStart, lastPosition: termStart, retention: retentionRecord{duration: auditlog.DefaultRetention}}
 	if _, err := records.GetValue(leader, retentionKey, &l.retention); err != nil {
 		return nil, err
 	}
+	if err := l.loadHighestTime(); err != nil {
+		return nil, err
+	}
 	return l, l.finishInterruptedCommands()
+}
+
+// storedEntry is the record of an entry.
+type storedEntry struct {
+	auditlog.Entry
+	// highestTime is at least the Time of this entry and all earlier ones, whatever the wall clock has done. It is 0 in a record of an earlier release.
+	highestTime int64
+}
+
+func (e *storedEntry) CodeXDR(c *xdr.Codec) {
+	if e.Entry.CodeXDR(c); c.HasMoreFields() {
+		xdr.Int64(c, &e.highestTime)
+	}
+}
+
+// loadHighestTime continues from the last entry of the earlier terms.
+func (l *Log) loadHighestTime() error {
+	var last *storedEntry
+	_, err := l.skipEntries(l.retention.expiredPosition, l.termStart, func(entry *storedEntry) bool {
+		last = entry
+		return true
+	})
+	if err != nil || last == nil {
+		return err
+	}
+	if last.highestTime == 0 && l.retention.unorderedTime == 0 {
+		l.retention.unorderedTime = max(last.Time, time.Now().UnixNano())
+		l.submitRetention(new(metastore.Batch))
+	}
+	l.highestTime = l.getHighestTime(last)
+	return nil
+}
+
+func (l *Log) getHighestTime(entry *storedEntry) int64 {
+	return cmp.Or(entry.highestTime, l.retention.unorderedTime)
 }
 
 func makeEntryKey(position auditlog.Position) []byte {
@@ -54,9 +98,11 @@ func (l *Log) AddEntry(batch *metastore.Batch, entry auditlog.Entry) {
 	l.appendMutex.Lock()
 	l.lastPosition++
 	position := l.lastPosition
-	entry.Time = time.Now().UnixNano()
+	entry.Time = l.ReadClock().UnixNano()
+	l.highestTime = max(l.highestTime, entry.Time)
+	stored := storedEntry{entry, l.highestTime}
 	l.appendMutex.Unlock()
-	records.SetValue(batch, makeEntryKey(position), &entry)
+	records.SetValue(batch, makeEntryKey(position), &stored)
 }
 
 func (l *Log) getLastPosition() auditlog.Position {

@@ -97,10 +97,10 @@ func TestExpiryLeavesGapForReaderThatHasMissedEntries(t *testing.T) {
 	for range maxExpiryCount + 1 {
 		log.submitEntry(auditlog.Entry{})
 	}
-	require.NoError(t, log.MaintainEntries(t.Context(), time.Now(), true))
+	require.NoError(t, log.MaintainEntries(t.Context(), func(int64) time.Duration { return time.Hour - 1 }, true))
 	complete, _ := readPage(t, log, auditlog.Query{})
 	require.Len(t, complete.Entries, maxExpiryCount+1)
-	require.NoError(t, log.MaintainEntries(t.Context(), time.Now().Add(time.Hour), true))
+	require.NoError(t, log.MaintainEntries(t.Context(), func(int64) time.Duration { return time.Hour }, true))
 	_, found, err := log.leader.Get(makeEntryKey(complete.Last))
 	require.NoError(t, err)
 	require.False(t, found)

@@ -25,14 +25,14 @@ func (l *Log) ReadPage(query auditlog.Query) (page auditlog.Page, err error) {
 		page.Entries = append(page.Entries, gap)
 	}
 	if query.After == 0 && query.Since != 0 {
-		if start, err = l.skipEarlierEntries(start, page.End, query.Since); err != nil {
+		if start, err = l.skipEntries(start, page.End, func(entry *storedEntry) bool { return l.getHighestTime(entry) < query.Since }); err != nil {
 			return page, err
 		}
 	}
 	var examinedBytes, pageBytes int
-	page.Last, err = l.scanEntries(start, page.End, func(_ auditlog.Position, entry *auditlog.Entry, size int) bool {
-		if examinedBytes += size; query.Selects(entry) {
-			page.Entries, pageBytes = append(page.Entries, *entry), pageBytes+size
+	page.Last, err = l.scanEntries(start, page.End, func(_ auditlog.Position, entry *storedEntry, size int) bool {
+		if examinedBytes += size; query.Selects(&entry.Entry) {
+			page.Entries, pageBytes = append(page.Entries, entry.Entry), pageBytes+size
 		}
 		return examinedBytes < maxExaminedBytes && pageBytes < maxPageBytes
 	})
@@ -42,7 +42,7 @@ func (l *Log) ReadPage(query auditlog.Query) (page auditlog.Page, err error) {
 // scanEntries visits the entries in (after, end] until visit returns false or one has not been submitted
 // yet. No entry can appear later at or below last.
 func (l *Log) scanEntries(
-	after, end auditlog.Position, visit func(position auditlog.Position, entry *auditlog.Entry, size int) bool,
+	after, end auditlog.Position, visit func(position auditlog.Position, entry *storedEntry, size int) bool,
 ) (last auditlog.Position, err error) {
 	last = after
 	var decodeErr error
@@ -52,7 +52,7 @@ func (l *Log) scanEntries(
 		if position > max(last, l.termStart)+1 {
 			return false
 		}
-		var entry auditlog.Entry
+		var entry storedEntry
 		if decodeErr = records.DecodeValue(key, value, &entry); decodeErr != nil {
 			return false
 		}
@@ -65,12 +65,12 @@ func (l *Log) scanEntries(
 	return last, errors.Join(err, decodeErr)
 }
 
-// skipEarlierEntries returns the position in [low, high] after which the entries from the time since begin, by bisection.
-func (l *Log) skipEarlierEntries(low, high auditlog.Position, since int64) (auditlog.Position, error) {
+// skipEntries returns the position in [low, high] up to which isSkipped holds, by bisection.
+func (l *Log) skipEntries(low, high auditlog.Position, isSkipped func(*storedEntry) bool) (auditlog.Position, error) {
 	for low < high {
 		middle, isEarlier := low+(high-low)/2, false
-		next, err := l.scanEntries(middle, high, func(_ auditlog.Position, entry *auditlog.Entry, _ int) bool {
-			isEarlier = entry.Time < since
+		next, err := l.scanEntries(middle, high, func(_ auditlog.Position, entry *storedEntry, _ int) bool {
+			isEarlier = isSkipped(entry)
 			return false
 		})
 		switch {

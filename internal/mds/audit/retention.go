@@ -24,12 +24,17 @@ type retentionRecord struct {
 	duration        time.Duration
 	expiredPosition auditlog.Position
 	expiredTime     int64
+	// unorderedTime is the storedEntry.highestTime of the entries of earlier releases: the time of the upgrade.
+	unorderedTime int64
 }
 
 func (r *retentionRecord) CodeXDR(c *xdr.Codec) {
 	xdr.Int64(c, &r.duration)
 	xdr.Uint64(c, &r.expiredPosition)
 	xdr.Int64(c, &r.expiredTime)
+	if c.HasMoreFields() {
+		xdr.Int64(c, &r.unorderedTime)
+	}
 }
 
 func (r *retentionRecord) describeGap() auditlog.Entry {
@@ -58,13 +63,13 @@ func (l *Log) submitRetention(batch *metastore.Batch) {
 	l.leader.Submit(batch)
 }
 
-// MaintainEntries deletes the entries that have expired at now, and with hasSpace marks the end of an omission; see RecordAccess.
-func (l *Log) MaintainEntries(ctx context.Context, now time.Time, hasSpace bool) error {
+// MaintainEntries deletes the entries that have expired by getAge, which takes their Time, and with hasSpace marks the end of an omission; see RecordAccess.
+func (l *Log) MaintainEntries(ctx context.Context, getAge func(int64) time.Duration, hasSpace bool) error {
 	if hasSpace {
 		l.endOmission()
 	}
 	for {
-		if count, err := l.deleteExpiredEntries(now); count < maxExpiryCount || err != nil {
+		if count, err := l.deleteExpiredEntries(getAge); count < maxExpiryCount || err != nil {
 			return err
 		}
 		if err := l.leader.WaitDurable(ctx); err != nil {
@@ -73,16 +78,16 @@ func (l *Log) MaintainEntries(ctx context.Context, now time.Time, hasSpace bool)
 	}
 }
 
-func (l *Log) deleteExpiredEntries(now time.Time) (count int, err error) {
+func (l *Log) deleteExpiredEntries(getAge func(int64) time.Duration) (count int, err error) {
 	l.retentionMutex.Lock()
 	defer l.retentionMutex.Unlock()
 	var batch metastore.Batch
-	_, err = l.scanEntries(l.retention.expiredPosition, l.getLastPosition(), func(position auditlog.Position, entry *auditlog.Entry, _ int) bool {
-		if now.Sub(time.Unix(0, entry.Time)) < l.retention.duration {
+	_, err = l.scanEntries(l.retention.expiredPosition, l.getLastPosition(), func(position auditlog.Position, entry *storedEntry, _ int) bool {
+		if getAge(entry.Time) < l.retention.duration {
 			return false
 		}
 		batch.Delete(makeEntryKey(position))
-		l.retention.expiredPosition, l.retention.expiredTime = position, entry.Time
+		l.retention.expiredPosition, l.retention.expiredTime = position, max(l.retention.expiredTime, entry.Time)
 		count++
 		return count < maxExpiryCount
 	})

@@ -15,8 +15,8 @@ const (
 	Dump = 1
 	// Namespace covers inodes, directories, xattrs, ACLs, quotas, the trash and snapshots.
 	Namespace = 9
-	// Keyed covers the records and indexes of mirrors, repairs and data servers.
-	Keyed = 9
+	// Keyed covers the records and indexes of mirrors, repairs and data servers, the audit log and the clock history.
+	Keyed = 10
 	// Client covers the records of clients that may reclaim.
 	Client = 5
 	// Reclaimable covers the records of locks, share denials and opens.

@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clockhistory"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -64,6 +65,8 @@ type BatchHook func(batch *metastore.Batch, file object.FileID)
 
 // Namespace is the file tree for one leadership term. It is safe for concurrent use.
 type Namespace struct {
+	// History knows the age of each timestamp.
+	*clockhistory.History
 	// Handles never changes.
 	Handles HandleCodec
 
@@ -128,7 +131,13 @@ func New(leader *metastore.Leader, config Config) (*Namespace, error) {
 	capacity := cmp.Or(config.CacheCapacity, defaultCacheCapacity)
 	n.cache.initialize(capacity)
 	n.names.Store(newNameFilter(capacity * filterWordsPerInode))
-	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.quotas.load(leader), n.loadTrash(), n.loadSnapshots(), n.loadAuditRoots()); err != nil {
+	if n.History, err = clockhistory.Load(leader, config.ReadClock); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(n.clock.load(leader, n.ReadClock), n.loadDeletionClock(config.ReadClock().UnixNano())); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(n.quotas.load(leader), n.loadTrash(), n.loadSnapshots(), n.loadAuditRoots()); err != nil {
 		return nil, err
 	}
 	if n.fileCounter, err = leader.LoadCounter([]byte(fileCountKey)); err != nil {

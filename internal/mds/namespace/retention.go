@@ -22,6 +22,9 @@ type trashTable struct {
 	addedBytes atomic.Uint64
 	// mayHaveEntries is false if the trash has been empty throughout this term.
 	mayHaveEntries atomic.Bool
+	clock          deletionClock
+	// expiryScanTime, if not nil, is when ListExpiredTrash may scan again.
+	expiryScanTime atomic.Pointer[time.Time]
 }
 
 func makeRetentionKey(directory object.FileID) []byte {

@@ -113,9 +113,13 @@ func (t *transaction) addTrashEntry(destination trashDestination, r *resolution,
 	if max(len(destination.path), len(destination.ancestors)) > MaxTrashPathLength || countAncestorsWithACLs(destination.ancestors) > maxAncestorsWithACLs {
 		return syscall.ENAMETOOLONG
 	}
+	deletionTime, err := t.namespace.allocateDeletionTime(destination.path, now)
+	if err != nil {
+		return err
+	}
 	entry := TrashEntry{
-		TrashKey:   TrashKey{Path: destination.path, DeletionTime: now},
-		ExpiryTime: now + destination.retention.Nanoseconds(), DeleterUID: caller.UID,
+		TrashKey:   TrashKey{Path: destination.path, DeletionTime: deletionTime},
+		ExpiryTime: deletionTime + destination.retention.Nanoseconds(), DeleterUID: caller.UID,
 		Inode: *r.file, ParentModifyTime: r.directory.ModifyTime, ParentUID: r.directory.UID, Ancestors: destination.ancestors,
 	}
 	entry.Inode.Parent, entry.Inode.cookie = r.Directory, 0

@@ -5,10 +5,17 @@ import (
 	"errors"
 	"math"
 	"strings"
+	"time"
 )
 
 // timeLength is the length of a time in a key.
 const timeLength = 8
+
+// After a long outage or a step of the clock, every scan for expired entries skips the same ones. A pause then limits its share of a core.
+const (
+	maxUnpacedSkipCount   = 1024
+	expiryScanPauseFactor = 100
+)
 
 // ListTrash returns up to limit entries at treePath or below it that follow after, which may be the
 // zero key. A directory precedes its contents, and the entries of one path start with the newest.
@@ -39,20 +46,38 @@ func (n *Namespace) ListTrash(treePath string, after TrashKey, limit int) (entri
 }
 
 // ListOldestTrash returns up to limit entries that were deleted after afterTime, the oldest first.
-func (n *Namespace) ListOldestTrash(afterTime int64, limit int) ([]TrashKey, error) {
-	return n.listTrashIndex(trashAgeKeyPrefix, afterTime+1, math.MaxInt64, limit)
-}
-
-// ListExpiredTrash returns up to limit entries whose retention ended before now.
-func (n *Namespace) ListExpiredTrash(now int64, limit int) ([]TrashKey, error) {
-	return n.listTrashIndex(trashExpiryKeyPrefix, 0, now, limit)
-}
-
-func (n *Namespace) listTrashIndex(prefix string, startTime, endTime int64, limit int) (keys []TrashKey, err error) {
-	err = n.leader.Scan(makeTrashIndexKey(prefix, startTime), makeTrashIndexKey(prefix, endTime), func(key, value []byte) bool {
-		keys = append(keys, TrashKey{Path: string(value), DeletionTime: int64(binary.BigEndian.Uint64(key[len(key)-timeLength:]))})
+func (n *Namespace) ListOldestTrash(afterTime int64, limit int) (keys []TrashKey, err error) {
+	err = n.leader.Scan(makeTrashIndexKey(trashAgeKeyPrefix, afterTime+1), makeTrashIndexKey(trashAgeKeyPrefix, math.MaxInt64), func(key, value []byte) bool {
+		keys = append(keys, TrashKey{Path: string(value), DeletionTime: getIndexedDeletionTime(key)})
 		return len(keys) < limit
 	})
+	return keys, err
+}
+
+// ListExpiredTrash returns up to limit entries whose retention ended before now, and has also elapsed by GetAge.
+func (n *Namespace) ListExpiredTrash(now int64, limit int) (keys []TrashKey, err error) {
+	// This call of the collector also keeps the stored history of an idle cluster current.
+	n.ReadClock()
+	startTime, skippedCount := time.Now(), 0
+	if scanTime := n.trash.expiryScanTime.Load(); scanTime != nil && startTime.Before(*scanTime) {
+		return nil, nil
+	}
+	err = n.leader.Scan(makeTrashIndexKey(trashExpiryKeyPrefix, 0), makeTrashIndexKey(trashExpiryKeyPrefix, now), func(key, value []byte) bool {
+		found := TrashKey{Path: string(value), DeletionTime: getIndexedDeletionTime(key)}
+		expiryTime, retentionStart := int64(binary.BigEndian.Uint64(key[len(trashExpiryKeyPrefix):])), found.DeletionTime
+		if found.Path == successorPath {
+			retentionStart = expiryTime // Its DeletionTime is a file ID.
+		}
+		if n.GetAge(retentionStart) >= time.Duration(expiryTime-retentionStart) {
+			keys = append(keys, found)
+		} else {
+			skippedCount++
+		}
+		return len(keys) < limit
+	})
+	if skippedCount > maxUnpacedSkipCount && len(keys) < limit {
+		n.trash.expiryScanTime.Store(new(time.Now().Add(expiryScanPauseFactor * time.Since(startTime))))
+	}
 	return keys, err
 }
 

@@ -120,7 +120,8 @@ func TestRestoreChecksAncestorsThatHaveLeftTheTrash(t *testing.T) {
 }
 
 func TestTombstoneIsListedSeparatelyUntilItsEntryWouldExpire(t *testing.T) {
-	f := newFixture(t, Config{})
+	var skippedTime time.Duration
+	f := newFixture(t, Config{ReadClock: func() time.Time { return time.Now().Add(skippedTime) }})
 	require.NoError(t, f.SetRetention(RootID, time.Hour))
 	file := f.createFile(alice, RootID, "file", TypeRegular, 0o644)
 	for range 2 {
@@ -144,7 +145,8 @@ func TestTombstoneIsListedSeparatelyUntilItsEntryWouldExpire(t *testing.T) {
 	keys, err := f.ListExpiredTrash(f.Now(), 3)
 	require.NoError(t, err)
 	require.Empty(t, keys)
-	keys, err = f.ListExpiredTrash(f.Now()+time.Hour.Nanoseconds(), 3)
+	skippedTime = time.Hour + time.Second
+	keys, err = f.ListExpiredTrash(f.Now(), 3)
 	require.NoError(t, err)
 	require.Len(t, keys, 2)
 	for _, key := range keys {
@@ -157,7 +159,7 @@ func TestTombstoneIsListedSeparatelyUntilItsEntryWouldExpire(t *testing.T) {
 	remaining, err := f.ListTombstones("/", TrashKey{}, 1)
 	require.NoError(t, err)
 	require.Empty(t, remaining)
-	keys, err = f.ListExpiredTrash(f.Now()+time.Hour.Nanoseconds(), 1)
+	keys, err = f.ListExpiredTrash(f.Now(), 1)
 	require.NoError(t, err)
 	require.Empty(t, keys)
 	require.Zero(t, f.requireInode(file.ID).trashCount)
@@ -191,7 +193,8 @@ func TestConcurrentRestoresCreateOneSuccessor(t *testing.T) {
 }
 
 func TestRestoreLinksToLatestSuccessorWhoseRecordExpires(t *testing.T) {
-	f := newFixture(t, Config{})
+	var skippedTime time.Duration
+	f := newFixture(t, Config{ReadClock: func() time.Time { return time.Now().Add(skippedTime) }})
 	require.NoError(t, f.SetRetention(RootID, time.Hour))
 	fifo := f.createFile(alice, RootID, "first", TypeFIFO, 0o644)
 	removeName := func(name string) {
@@ -216,7 +219,8 @@ func TestRestoreLinksToLatestSuccessorWhoseRecordExpires(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, restored.LinkCount)
 
-	keys, err := f.ListExpiredTrash(f.Now()+time.Hour.Nanoseconds(), 10)
+	skippedTime = time.Hour + time.Second
+	keys, err := f.ListExpiredTrash(f.Now(), 10)
 	require.NoError(t, err)
 	require.Len(t, keys, 5, "3 tombstones and 2 successor records")
 	for _, key := range keys {
@@ -230,4 +234,22 @@ func TestRestoreLinksToLatestSuccessorWhoseRecordExpires(t *testing.T) {
 	require.Equal(t, fifo.ID, latestID)
 	require.Equal(t, restored, f.requireInode(restored.ID))
 	f.checkConsistency()
+}
+
+func TestDeletionsOfAPathStayInOrderAfterAStepOfTheClock(t *testing.T) {
+	wallTime := time.Unix(1_800_000_000, 0)
+	f := newFixture(t, Config{ReadClock: func() time.Time { return wallTime }})
+	require.NoError(t, f.SetRetention(RootID, time.Hour))
+	for index, step := range []time.Duration{0, -time.Minute, -time.Minute, 365 * 24 * time.Hour, -365 * 24 * time.Hour, 0, time.Second} {
+		if wallTime = wallTime.Add(step); index%2 == 0 {
+			f.restart()
+		}
+		file := f.createFile(alice, RootID, "file", TypeRegular, 0o644)
+		_, err := f.Remove(alice, RootID, "file", nil)
+		require.NoError(t, err)
+		entries, err := f.ListTrash("/file", TrashKey{}, 100)
+		require.NoError(t, err)
+		require.Len(t, entries, index+1)
+		require.Equal(t, file.ID, entries[0].Inode.ID, "newest entry after step %d", index)
+	}
 }

@@ -120,6 +120,7 @@ func New(config Config) (*Server, error) {
 	if s.auditLog, err = audit.Open(config.Leader); err != nil {
 		return nil, err
 	}
+	s.auditLog.ReadClock = config.Namespace.ReadClock
 	s.opens, err = openstate.New(config.Leader, config.Sessions, config.Namespace, openObserver{config.Layouts, s})
 	if err != nil {
 		return nil, err
@@ -157,7 +158,7 @@ func (s *Server) Run(ctx context.Context) {
 	tasks.Go(func() { runPeriodically(ctx, accounting.SweepInterval, s.ledger.RemoveFormerClients) })
 	tasks.Go(func() {
 		runPeriodically(ctx, audit.MaintenanceInterval, func() {
-			s.logFailure("delete expired audit entries", s.auditLog.MaintainEntries(ctx, time.Now(), !s.IsMetadataFull.Load()))
+			s.logFailure("delete expired audit entries", s.auditLog.MaintainEntries(ctx, s.namespace.GetAge, !s.IsMetadataFull.Load()))
 		})
 	})
 	runPeriodically(ctx, session.TickInterval, func() { s.sessions.Tick(time.Now()) })

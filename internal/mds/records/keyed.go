@@ -18,6 +18,7 @@ type Prefix byte
 const (
 	PrefixCluster           Prefix = 'g' // no field: the cluster's identity
 	PrefixRestore           Prefix = 'b' // no field: the term of the latest restore from a backup
+	PrefixClockHistory      Prefix = 'T' // no field: the periods of the leaders' wall clocks
 	PrefixExports           Prefix = 'E' // no field: the export rules, and the epoch of their latest change
 	PrefixExportRule        Prefix = 'X' // both halves of an address, prefix length: an added or removed export rule
 	PrefixHostCertificate   Prefix = 'C' // serial: an issued host certificate
