@@ -272,8 +272,7 @@ func (g *pageGroup) findSharedLocations() (map[location]bool, error) {
 		if err != nil {
 			return nil, err
 		}
-		for slot := range uint64(pageBlocks) {
-			occupied := current.getPointer(slot).getOccupiedLocation()
+		for occupied := range current.iterateLocations {
 			_, isSeen := isShared[occupied]
 			isShared[occupied] = isSeen
 		}

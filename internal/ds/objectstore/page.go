@@ -114,6 +114,15 @@ func (p *page) getPointer(block uint64) blockPointer {
 	return p.pointers[block%pageBlocks]
 }
 
+// iterateLocations yields the locations that the blocks of the page occupy. A nil page has none.
+func (p *page) iterateLocations(yield func(location) bool) {
+	for slot := 0; p != nil && slot < len(p.pointers); slot++ {
+		if pointer := p.pointers[slot]; pointer.occupiesSpace() && !yield(pointer.getOccupiedLocation()) {
+			return
+		}
+	}
+}
+
 // hasBlockInSegment searches from the end, where an append finds its predecessor at once.
 func (p *page) hasBlockInSegment(segment segmentID) bool {
 	for _, pointer := range slices.Backward(p.pointers) {

@@ -25,8 +25,8 @@ type deletionQueue struct {
 
 	mutex   sync.Mutex
 	objects []object.ID
-	// sendingCount is the number of deletions that were taken and are not finished.
-	sendingCount int
+	// sending has the deletions that were taken and are not finished.
+	sending []object.ID
 	// isIncomplete means that the metastore may hold records that objects lacks.
 	isIncomplete bool
 	// isDiscarded means that no deletion has been queued since discardDeletions.
@@ -63,7 +63,7 @@ func (r *Registry) CountPendingDeletions() (count int) {
 	for _, s := range r.servers.Load().list {
 		if s.view.Load().State != recovery.ServerDead {
 			s.deletions.mutex.Lock()
-			count += len(s.deletions.objects) + s.deletions.sendingCount
+			count += len(s.deletions.objects) + len(s.deletions.sending)
 			s.deletions.mutex.Unlock()
 		}
 	}
@@ -95,7 +95,7 @@ func (s *server) sendDeletions() {
 				err = s.deleteObjects(objects)
 			}
 			s.deletions.mutex.Lock()
-			s.deletions.sendingCount = 0
+			s.deletions.sending = nil
 			s.deletions.isIncomplete = s.deletions.isIncomplete || err != nil
 			if !s.deletions.isIncomplete && len(objects) < control.MaxFenceCount {
 				s.deletions.completeTime = startTime
@@ -124,8 +124,8 @@ func (s *server) takeDeletions() (objects []object.ID, err error) {
 		queue.isIncomplete = len(queue.objects) == control.MaxFenceCount
 	}
 	count := min(len(queue.objects), control.MaxFenceCount)
-	objects, queue.objects, queue.sendingCount = queue.objects[:count], queue.objects[count:], count
-	return objects, err
+	queue.sending, queue.objects = queue.objects[:count], queue.objects[count:]
+	return queue.sending, err
 }
 
 // deleteObjects deletes objects once the records that dropped them are durable.

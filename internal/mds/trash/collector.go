@@ -52,8 +52,8 @@ type Collector struct {
 	// needsKeptFiles means that a writer waits for freeKeptFiles.
 	needsKeptFiles, isFreeingKeptFiles atomic.Bool
 
-	// Only Run uses the remaining fields. cursorByStore is the deletion time up to which no entry has data on a store.
-	cursorByStore      map[object.StoreID]int64
+	// Only Run uses the remaining fields.
+	cursorByStore      map[object.StoreID]purgeCursor
 	purgeTimesByStore  map[object.StoreID]purgeTimes
 	previousAddedBytes uint64
 	// hasReleasedFile describes the latest purge for space.
@@ -64,7 +64,7 @@ type Collector struct {
 
 // NewCollector returns a Collector that makes writers wait instead of fail while the trash holds the space that they lack.
 func NewCollector(config Config) *Collector {
-	c := &Collector{Config: config, cursorByStore: map[object.StoreID]int64{}, purgeTimesByStore: map[object.StoreID]purgeTimes{}, shortages: make(chan request, maxShortageCount)}
+	c := &Collector{Config: config, cursorByStore: map[object.StoreID]purgeCursor{}, purgeTimesByStore: map[object.StoreID]purgeTimes{}, shortages: make(chan request, maxShortageCount)}
 	c.census.Store(&census{})
 	c.loadedKeptBytes = config.Namespace.GetUnclaimedOrphanBytes()
 	config.Registry.SetSpaceSource(c.requestSpace)

@@ -20,7 +20,7 @@ func (c *Collector) mayFreeKeptFiles() bool {
 
 // freeKeptFiles deletes the files of ExpiredOpens if space is short, and waits until the servers have reported that.
 func (c *Collector) freeKeptFiles(ctx context.Context) {
-	if isRequested := c.needsKeptFiles.Swap(false); !c.ExpiredOpens.HasKeptFiles() || !isRequested && len(c.findDeficits(nil)) == 0 {
+	if isRequested := c.needsKeptFiles.Swap(false); !c.ExpiredOpens.HasKeptFiles() || !isRequested && len(c.findDeficits(ctx, nil)) == 0 {
 		return
 	}
 	c.isFreeingKeptFiles.Store(true)

@@ -23,7 +23,7 @@ const (
 	maxShortageCount = 64
 )
 
-// census holds the bytes that a purge of the whole trash would free on each server.
+// census bounds the bytes that a purge of the whole trash would free on each server. It includes shared blocks, whose other holders can leave at any time.
 type census struct {
 	bytesByStore map[object.StoreID]uint64
 	// addedBytes is a result of Namespace.GetAddedTrashBytes that bytesByStore accounts for.
@@ -99,10 +99,23 @@ func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]
 		return nil, err
 	}
 	c.census.Store(&census{bytesByStore: bytesByStore, addedBytes: addedBytes, time: time.Now()})
+	// The data servers are asked only about the deficits that the bound admits.
+	neededByStore := map[object.StoreID]int64{}
+	for _, shortage := range shortages {
+		for _, deficit := range shortage.Deficits {
+			if deficit.Bytes > 0 && deficit.Bytes <= bytesByStore[deficit.Store] {
+				neededByStore[deficit.Store] = max(neededByStore[deficit.Store], int64(deficit.Bytes))
+			}
+		}
+	}
+	releasableByStore, isKnown, err := c.countReleasableBytes(ctx, neededByStore)
+	if err != nil {
+		return nil, err
+	}
 	deficitByStore := map[object.StoreID]uint64{}
 	for _, shortage := range shortages {
-		selected := shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes <= bytesByStore[deficit.Store] })
-		if selected == nil && c.getBytesKeptForGrace() == 0 {
+		selected := shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes <= releasableByStore[deficit.Store] })
+		if selected == nil && isKnown && c.getBytesKeptForGrace() == 0 {
 			shortage.wait.isRefused.Store(true)
 		}
 		for _, deficit := range selected {
@@ -112,6 +125,24 @@ func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]
 		}
 	}
 	return deficitByStore, nil
+}
+
+// countReleasableBytes returns what a purge would free on each store of neededByStore. It stops counting at the needed
+// bytes, and consumes that map. isKnown is false if a server has not answered.
+func (c *Collector) countReleasableBytes(ctx context.Context, neededByStore map[object.StoreID]int64) (_ map[object.StoreID]uint64, isKnown bool, _ error) {
+	bytesByStore, countedByObject := map[object.StoreID]uint64{}, map[object.ID]uint64{}
+	scan := candidateScan{Collector: c, bytesByStore: neededByStore}
+	scan.visit = func(found *candidate) error {
+		for _, mirror := range found.mirrors {
+			addedBytes := mirror.Bytes - min(mirror.Bytes, countedByObject[mirror.object])
+			countedByObject[mirror.object] += addedBytes
+			bytesByStore[mirror.store] += addedBytes
+			scan.subtractBytes(mirror.store, int64(addedBytes))
+		}
+		return nil
+	}
+	_, err := scan.scanEntries(ctx, 0)
+	return bytesByStore, len(scan.failedStores) == 0, err
 }
 
 func (c *Collector) countBytesByStore(ctx context.Context) (map[object.StoreID]uint64, error) {

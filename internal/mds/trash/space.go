@@ -2,13 +2,13 @@ package trash
 
 import (
 	"context"
+	"errors"
 	"math"
-	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -19,7 +19,17 @@ const (
 	goalFreePercent = 15
 	// reportDelay is the time in which a deletion reaches a data server and shows in its free space.
 	reportDelay = 2 * time.Second
+	// The entries whose blocks other files hold are examined again after rescanPauseFactor times the duration of their scan.
+	rescanPauseFactor = 20
 )
+
+// purgeCursor spares the scan of the entries that cannot free space on one server.
+type purgeCursor struct {
+	// position is the deletion time of the last of them.
+	position int64
+	// expiryTime is zero unless the deletion of another file or of a snapshot can change that.
+	expiryTime time.Time
+}
 
 // purgeTimes describes the latest purge on one server.
 type purgeTimes struct {
@@ -37,61 +47,71 @@ func (c *Collector) isPurgePending(store object.StoreID) bool {
 	return time.Now().Before(times.reportTime)
 }
 
-// findDeficits returns the bytes to free on each server, given those that waiting writers lack.
-func (c *Collector) findDeficits(writerDeficitByStore map[object.StoreID]uint64) map[object.StoreID]int64 {
-	deficitByStore := map[object.StoreID]int64{}
+// computeDeficit returns the bytes to free on a server that has freeBytes, and on which waiting writers lack missingBytes.
+func (c *Collector) computeDeficit(view *serverregistry.View, freeBytes, missingBytes int64) (deficitBytes int64) {
+	// The capacity can include what other programs use of the disk, which no purge frees.
+	percentBytes := int64(view.Health.FreeBytes+view.Health.LiveBytes) / 100
+	removedBytes := int64(min(c.loadedKeptBytes, c.getBytesKeptForGrace()))
+	if view.State == recovery.ServerUp && !view.IsDraining && freeBytes+removedBytes < minFreePercent*percentBytes {
+		deficitBytes = goalFreePercent*percentBytes - freeBytes
+	}
+	if missingBytes > 0 {
+		// The margin covers the dead blocks that the server does not report as free.
+		return max(deficitBytes, missingBytes+percentBytes*(goalFreePercent-minFreePercent))
+	}
+	return deficitBytes
+}
+
+// findDeficits returns the bytes to free on each server, given those that waiting writers lack. The unfinished deletions count as free space.
+func (c *Collector) findDeficits(ctx context.Context, writerDeficitByStore map[object.StoreID]uint64) map[object.StoreID]int64 {
+	shortStores := map[object.StoreID][]object.ID{}
 	for _, view := range c.Registry.ListViews() {
-		if c.isPurgePending(view.Store) {
-			continue
+		if !c.isPurgePending(view.Store) && c.computeDeficit(view, int64(view.Health.FreeBytes), int64(writerDeficitByStore[view.Store])) > 0 {
+			shortStores[view.Store] = nil
 		}
-		// The capacity can include what other programs use of the disk, which no purge frees.
-		freeBytes := int64(view.Health.FreeBytes)
-		percentBytes := (freeBytes + int64(view.Health.LiveBytes)) / 100
-		removedBytes := int64(min(c.loadedKeptBytes, c.getBytesKeptForGrace()))
-		if view.State == recovery.ServerUp && !view.IsDraining && freeBytes+removedBytes < minFreePercent*percentBytes {
-			deficitByStore[view.Store] = goalFreePercent*percentBytes - freeBytes
-		}
-		if missingBytes, isRequested := writerDeficitByStore[view.Store]; isRequested {
-			// The margin covers the dead blocks that the server does not report as free.
-			deficitByStore[view.Store] = max(deficitByStore[view.Store], int64(missingBytes)+percentBytes*(goalFreePercent-minFreePercent))
-			c.cursorByStore[view.Store] = 0 // A repair may have moved older entries to the server.
+	}
+	deficitByStore := map[object.StoreID]int64{}
+	for store, estimate := range c.requestEstimates(ctx, shortStores) {
+		missingBytes := int64(writerDeficitByStore[store]) - int64(estimate.PendingBytes)
+		if deficitBytes := c.computeDeficit(c.Registry.GetView(store), int64(estimate.FreeBytes), missingBytes); deficitBytes > 0 {
+			deficitByStore[store] = deficitBytes
 		}
 	}
 	return deficitByStore
 }
 
-// freeSpace purges the oldest files that have data on a server with a deficit.
+// freeSpace purges the oldest files that free space on a server with a deficit.
 func (c *Collector) freeSpace(ctx context.Context) error {
 	writerDeficitByStore, err := c.findWriterDeficits(ctx)
 	if err != nil {
 		return err
 	}
-	deficitByStore := c.findDeficits(writerDeficitByStore)
+	scan := candidateScan{Collector: c, bytesByStore: c.findDeficits(ctx, writerDeficitByStore)}
+	scan.visit = scan.purgeCandidate
 	c.hasReleasedFile = false
 	// An entry appears shortly after its deletion time, so the cursors stay behind the present.
-	completeTime := time.Now().Add(-time.Second).UnixNano()
+	startTime := time.Now()
+	completeTime := startTime.Add(-time.Second).UnixNano()
 	if c.isGraceActive() {
-		completeTime = 0 // The entries that may be open are skipped.
+		completeTime, scan.isExcluded = 0, c.mayBeOpen
 	}
 	position := int64(math.MaxInt64)
-	for store := range deficitByStore {
-		position = min(position, c.cursorByStore[store])
+	for store := range scan.bytesByStore {
+		// A repair may have moved older entries to the server of a waiting writer.
+		if cursor := c.cursorByStore[store]; writerDeficitByStore[store] > 0 || !cursor.expiryTime.IsZero() && startTime.After(cursor.expiryTime) {
+			delete(c.cursorByStore, store)
+		}
+		position = min(position, c.cursorByStore[store].position)
 	}
-	for len(deficitByStore) > 0 {
-		keys, err := c.Namespace.ListOldestTrash(position, pageLength)
-		if err != nil {
-			return err
+	if position, err = scan.scanEntries(ctx, position); err != nil {
+		return err
+	}
+	for store := range scan.bytesByStore {
+		cursor := c.cursorByStore[store]
+		if cursor.position = max(cursor.position, min(position, completeTime)); scan.hasHeldEntries && cursor.expiryTime.IsZero() {
+			cursor.expiryTime = time.Now().Add(reportDelay + rescanPauseFactor*time.Since(startTime))
 		}
-		if len(keys) == 0 {
-			break
-		}
-		if err := c.visitEntries(ctx, keys, func(entry *namespace.TrashEntry) error { return c.purgeIfNeeded(entry, deficitByStore) }); err != nil {
-			return err
-		}
-		position = keys[len(keys)-1].DeletionTime
-		for store := range deficitByStore {
-			c.cursorByStore[store] = max(c.cursorByStore[store], min(position, completeTime))
-		}
+		c.cursorByStore[store] = cursor
 	}
 	if c.hasReleasedFile {
 		c.Logger.Warn("purged the oldest files of the trash before the end of their retention, because space is short")
@@ -102,40 +122,23 @@ func (c *Collector) freeSpace(ctx context.Context) error {
 	return nil
 }
 
-// purgeIfNeeded purges entry if that can reduce a deficit, and removes the deficits that are covered.
-func (c *Collector) purgeIfNeeded(entry *namespace.TrashEntry, deficitByStore map[object.StoreID]int64) error {
-	file, err := filestate.LoadStoredFile(c.Leader, entry.Inode.ID)
-	if err != nil || len(file.Record.Mirrors) == 0 {
-		return err
+// purgeCandidate subtracts the space of the last entry of a file from the deficits.
+func (s *candidateScan) purgeCandidate(found *candidate) error {
+	entry, err := s.Namespace.GetTrashEntry(found.key)
+	isReleased := false
+	if err == nil {
+		isReleased, err = s.PurgeEntry(&entry)
 	}
-	var stores []object.StoreID
-	for _, mirror := range file.Record.Mirrors {
-		stores = append(stores, mirror.Store)
-	}
-	stores = slices.DeleteFunc(stores, func(store object.StoreID) bool {
-		_, hasDeficit := deficitByStore[store]
-		return !hasDeficit
-	})
-	if len(stores) == 0 {
+	if errors.Is(err, namespace.ErrNotInTrash) {
 		return nil
-	}
-	if c.isGraceActive() {
-		if mayBeOpen, err := c.mayBeOpen(entry); mayBeOpen || err != nil {
-			return err
-		}
-	}
-	if isReleased, err := c.PurgeEntry(entry); !isReleased {
+	} else if !isReleased {
 		return err
 	}
-	c.hasReleasedFile = true
-	byteCount := max(entry.Inode.GetSpaceUsed(), object.BlockSize)
-	for _, store := range stores {
-		c.Registry.RecordReleasedSpace(store, byteCount)
-		c.purgeTimesByStore[store] = purgeTimes{scheduleTime: time.Now().Add(reportDelay / 2)}
-		deficitByStore[store] -= int64(byteCount)
-		if deficitByStore[store] <= 0 {
-			delete(deficitByStore, store)
-		}
+	s.hasReleasedFile = true
+	for _, mirror := range found.mirrors {
+		s.Registry.RecordReleasedSpace(mirror.store, mirror.Bytes)
+		s.purgeTimesByStore[mirror.store] = purgeTimes{scheduleTime: time.Now().Add(reportDelay / 2)}
+		s.subtractBytes(mirror.store, int64(mirror.Bytes))
 	}
 	return nil
 }

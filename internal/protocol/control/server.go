@@ -46,6 +46,7 @@ const (
 	procedureAwaitUnrecordedSequence
 	procedureReportOutage
 	procedureMergeWitnessRecord
+	procedureEstimateRelease
 )
 
 const (
@@ -74,6 +75,7 @@ type Service interface {
 	ReportOutage(OutageNotice) error
 	TakeUsage(context.Context, Header) (usage.Report, error)
 	DescribeDisk(context.Context, Header) (Disk, error)
+	EstimateRelease(context.Context, ReleaseRequest) (object.ReleaseEstimate, error)
 
 	BeginCopy(context.Context, CopyNotice) (object.Status, error)
 	EndCopy(context.Context, CopyNotice) (object.Status, error)
@@ -164,6 +166,11 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		serveCall(ctx, call, service.TakeUsage)
 	case procedureDescribeDisk:
 		serveCall(ctx, call, service.DescribeDisk)
+	case procedureEstimateRelease:
+		serveCall(ctx, call, func(ctx context.Context, request ReleaseRequest) (releaseReply, error) {
+			estimate, err := service.EstimateRelease(ctx, request)
+			return releaseReply(estimate), err
+		})
 	case procedureQueryFlush:
 		serveCall(ctx, call, func(ctx context.Context, query FlushQuery) (flushReply, error) {
 			state, err := service.QueryFlush(ctx, query)
