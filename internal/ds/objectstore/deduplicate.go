@@ -18,13 +18,7 @@ func (s *Store) JoinFamily(id object.ID, epoch object.Epoch, origin object.FileI
 	if origin == 0 {
 		return nil
 	}
-	// No mirror has the serial 0, so this root is only a name.
-	root := object.ID{File: origin}
-	err := scanValues(s.index, makeKey(versionTable, root, 0), makeKey(versionTable, object.ID{File: origin, Serial: math.MaxUint64}, 0), decodeVersionList,
-		func(key indexKey, _ versionList) bool {
-			root = key.getObject()
-			return false
-		})
+	root, err := s.findRoot(origin)
 	if err != nil {
 		return err
 	}
@@ -37,6 +31,18 @@ func (s *Store) JoinFamily(id object.ID, epoch object.Epoch, origin object.FileI
 		return nil
 	}
 	return o.setFamily(root)
+}
+
+// findRoot returns the root of the family that the copies with the given origin join.
+func (s *Store) findRoot(origin object.FileID) (object.ID, error) {
+	// No mirror has the serial 0, so this root is only a name.
+	root := object.ID{File: origin}
+	err := scanValues(s.index, makeKey(versionTable, root, 0), makeKey(versionTable, object.ID{File: origin, Serial: math.MaxUint64}, 0), decodeVersionList,
+		func(key indexKey, _ versionList) bool {
+			root = key.getObject()
+			return false
+		})
+	return root, err
 }
 
 // writeDeduplicated is writeChunk for a copy to a member of a family.

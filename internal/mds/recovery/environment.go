@@ -59,6 +59,13 @@ type Placement struct {
 	Origin object.FileID
 	// ReservedBytes of the chosen server are kept from other files until the repair of File completes or stalls.
 	ReservedBytes uint64
+	// SharedBytesByStore has the data of a clone that a server already stores for other members of its family.
+	SharedBytesByStore map[object.StoreID]uint64
+}
+
+// SubtractSharedBytes returns what remains of RequiredBytes or ReservedBytes on store.
+func (p Placement) SubtractSharedBytes(byteCount uint64, store object.StoreID) uint64 {
+	return byteCount - min(byteCount, addStoreOverhead(p.SharedBytesByStore[store]))
 }
 
 // Environment is a File's view of the clock and of the data servers. No method blocks.

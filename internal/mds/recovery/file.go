@@ -49,7 +49,7 @@ func (f *File) Truncate(previousSize, size uint64) {
 	f.ObserveServers()
 	// Read layouts carry the size, so they are stale even if no mirror changes.
 	f.invalidateReaders()
-	f.dataBytes = 0
+	f.dataBytes, f.sharedBytesByStore = 0, nil
 	f.effects.RemovedBytes += previousSize - min(previousSize, size)
 	switch {
 	case len(f.Mirrors) == 0 || f.IsVerified() && size >= max(f.Length, previousSize):

@@ -16,6 +16,8 @@ type mirrorPlacer struct {
 	avoided []object.StoreID
 	// dataBytes is the space that the latest source needed, or zero after a truncate.
 	dataBytes uint64
+	// sharedBytesByStore is the latest answer to a SharingQuery, or nil after a truncate or a repair.
+	sharedBytesByStore map[object.StoreID]uint64
 }
 
 // PlaceMirrors chooses the servers of a file that has no mirrors. It changes
@@ -90,6 +92,7 @@ func (p *mirrorPlacer) makePlacement(peers []*Mirror, avoided []object.StoreID) 
 	isLeavingFullServer := p.findMirror(func(mirror *Mirror) bool { return mirror.IsLeaving && p.isOnFullServer(mirror) }) != nil
 	placement := Placement{
 		File: p.ID, Excluded: slices.Clone(avoided), Length: max(p.Length, p.round.recordedSize), RequiredBytes: p.getRequiredBytes(isLeavingFullServer),
+		SharedBytesByStore: p.sharedBytesByStore,
 	}
 	if source := p.findMirrorBySerial(p.Source); source != nil && source.isFenced() {
 		placement.Length, placement.Origin = source.round.status.Length, source.round.origin

@@ -250,6 +250,7 @@ func (p *repairPlanner) completeRepair(kept []*Mirror) {
 		p.Mirrors[index].failures = copyFailures{}
 	}
 	p.suspensionEnd, p.missingTarget, p.hasOverlayMetDamage = time.Time{}, nil, false
+	p.placer.sharedBytesByStore = nil
 	p.recordEvent(Event{Kind: EventVerified, Value: status.Length})
 	p.effects.IsRepairComplete = p.Evidence != EvidenceClone
 	// Readers may have cached unsaved bytes from a mirror that was overwritten or dropped.

@@ -91,7 +91,8 @@ func (p *mirrorPlacer) measureShortage() Shortage {
 // measureDeficit returns the bytes that server lacks for the file's writer, by its latest report.
 func (p *mirrorPlacer) measureDeficit(store object.StoreID, server Server) (missingBytes uint64) {
 	if p.findMirrorOnStore(store) == nil && (server.IsFull || server.FreeBytes != 0) {
-		requiredBytes := p.getRequiredBytes(p.findMirror(p.isOnFullServer) != nil)
+		placement := Placement{SharedBytesByStore: p.sharedBytesByStore}
+		requiredBytes := placement.SubtractSharedBytes(p.getRequiredBytes(p.findMirror(p.isOnFullServer) != nil), store)
 		missingBytes = requiredBytes - min(requiredBytes, server.FreeBytes)
 	}
 	if server.IsFull {

@@ -24,13 +24,14 @@ func (p *mirrorPlacer) getRequiredBytes(isLeavingFullServer bool) uint64 {
 // lacksRoomForWriter reports whether a writer could fill the server of target before its copy
 // ends. The file would then have one complete mirror and no space for another, so the writer waits.
 func (p *mirrorPlacer) lacksRoomForWriter(target *Mirror) bool {
-	missingBytes := target.countMissingBytes(p.dataBytes)
+	missingBytes := p.countMissingBytes(target, p.dataBytes)
 	freeBytes := p.getServer(target).FreeBytes
 	return freeBytes != 0 && freeBytes < 2*missingBytes+writerReserveBytes
 }
 
-func (m *Mirror) countMissingBytes(dataBytes uint64) uint64 {
-	return dataBytes - min(dataBytes, m.round.status.DataBlockCount*object.BlockSize)
+// countMissingBytes returns the space that target has yet to fill. The blocks that it has may be the shared ones.
+func (p *mirrorPlacer) countMissingBytes(target *Mirror, dataBytes uint64) uint64 {
+	return dataBytes - min(dataBytes, max(target.round.status.DataBlockCount*object.BlockSize, p.sharedBytesByStore[target.Store]))
 }
 
 // EstimateTargetSpace returns the space that the copy targets have yet to fill, by server.
@@ -41,7 +42,7 @@ func (p *mirrorPlacer) EstimateTargetSpace() (bytesByStore map[object.StoreID]ui
 			if bytesByStore == nil {
 				bytesByStore = map[object.StoreID]uint64{}
 			}
-			bytesByStore[target.Store] = addStoreOverhead(target.countMissingBytes(p.estimateDataBytes()))
+			bytesByStore[target.Store] = addStoreOverhead(p.countMissingBytes(target, p.estimateDataBytes()))
 		}
 	}
 	return bytesByStore

@@ -22,6 +22,8 @@ type driver struct {
 	reservation *reservation
 	// hasEstimatedSpace means that the driver has reserved space for existing targets, and has planned no copy yet.
 	hasEstimatedSpace bool
+	// hasMeasuredSharing means that the driver has answered a recovery.SharingQuery since its latest copy.
+	hasMeasuredSharing bool
 }
 
 // startDriver starts or wakes the driver of a locked entry. It calls onExit,
@@ -75,7 +77,9 @@ func (d *driver) run() {
 		var err error
 		switch action.Kind {
 		case recovery.ActionNone:
-			return
+			if !d.measureSharing() {
+				return
+			}
 		case recovery.ActionWait:
 			d.wait(d.alignVerification(action.Until))
 		case recovery.ActionSync:
@@ -92,6 +96,19 @@ func (d *driver) run() {
 			return
 		}
 	}
+}
+
+// measureSharing lets a clone move to a server that has room only for the blocks that it lacks. It reports whether the file must be planned again.
+func (d *driver) measureSharing() bool {
+	query, isNeeded := d.entry.File.FindSharingQuery()
+	if !isNeeded || d.hasMeasuredSharing {
+		return false
+	}
+	d.hasMeasuredSharing = true
+	var sharedBytesByStore map[object.StoreID]uint64
+	d.runUnlocked(func() { sharedBytesByStore = d.Registry.MeasureSharing(query) })
+	d.entry.File.ApplySharing(query, sharedBytesByStore)
+	return true
 }
 
 // runUnlocked stores the file's effects and runs work without the entry's lock.
@@ -170,6 +187,7 @@ func (d *driver) copy(planned recovery.Copy) error {
 		d.Logger.Warn("copy failed and will be retried", "file", file.ID, "target", d.Registry.GetView(planned.Target.Store).Name, "error", err)
 	}
 	d.bytesCopied.Add(reply.BytesCopied)
+	d.hasMeasuredSharing = false
 	file.ApplyCopy(planned, reply, err)
 	return nil
 }

@@ -73,6 +73,7 @@ func (s *Scheduler) Run() {
 	tasks.Go(s.watchActiveFiles)
 	tasks.Go(s.watchServers)
 	tasks.Go(s.watchDamage)
+	tasks.Go(s.watchReservations)
 	tasks.Go(s.watchFailureDomains)
 	tasks.Go(s.measureRate)
 	for priority := range s.rescans {

@@ -20,13 +20,13 @@ func (r *Registry) ChooseServer(placement recovery.Placement) (object.StoreID, b
 		defer r.reservations.mutex.Unlock()
 	}
 	hasRoom := func(view *View) bool {
-		return placement.RequiredBytes == 0 || view.Health.FreeBytes >= placement.RequiredBytes+r.reservations.getBytesOfOthers(placement.File, view.Store)
+		if placement.RequiredBytes == 0 {
+			return true
+		}
+		reservedBytes := r.reservations.getBytesOfOthers(placement.File, view.Store)
+		return view.Health.FreeBytes >= placement.SubtractSharedBytes(placement.RequiredBytes, view.Store)+reservedBytes
 	}
-	isEligible := func(view *View) bool {
-		return view.State == recovery.ServerUp && !view.IsFull && !view.IsDraining && hasRoom(view) &&
-			!slices.Contains(placement.Excluded, view.Store) &&
-			!slices.ContainsFunc(placement.Peers, func(peer object.StoreID) bool { return view.SharesDomain(r.GetView(peer).Server) })
-	}
+	isEligible := func(view *View) bool { return r.canTakeMirror(view, placement) && hasRoom(view) }
 	isPreferred := func(view *View) bool {
 		return isEligible(view) && !view.IsSlow && view.Policy != PolicyMaintenance && view.Health.FreeBytes > placement.Length
 	}
@@ -43,6 +43,13 @@ func (r *Registry) ChooseServer(placement recovery.Placement) (object.StoreID, b
 		}
 	}
 	if len(candidates) == 0 {
+		// The repairs that hold those reservations may need less, or bring blocks that this file shares.
+		if placement.RequiredBytes > 0 && slices.ContainsFunc(servers, func(s *server) bool {
+			view := s.view.Load()
+			return r.canTakeMirror(view, placement) && r.reservations.getBytesOfOthers(placement.File, view.Store) > 0
+		}) {
+			r.reservations.isReleaseAwaited = true
+		}
 		return 0, false
 	}
 	chosen := candidates[0]
@@ -54,9 +61,15 @@ func (r *Registry) ChooseServer(placement recovery.Placement) (object.StoreID, b
 	chosen.recentPlacementCount.Add(placementWeight)
 	store := chosen.view.Load().Store
 	if placement.RequiredBytes > 0 && placement.ReservedBytes > 0 {
-		r.reservations.addReservation(placement.File, spaceReservation{store, placement.ReservedBytes})
+		r.reservations.addReservation(placement.File, spaceReservation{store, placement.SubtractSharedBytes(placement.ReservedBytes, store)})
 	}
 	return store, true
+}
+
+// canTakeMirror ignores the space that the mirror needs.
+func (r *Registry) canTakeMirror(view *View, placement recovery.Placement) bool {
+	return view.State == recovery.ServerUp && !view.IsFull && !view.IsDraining && !slices.Contains(placement.Excluded, view.Store) &&
+		!slices.ContainsFunc(placement.Peers, func(peer object.StoreID) bool { return view.SharesDomain(r.GetView(peer).Server) })
 }
 
 // placementWeight scales recentPlacementCount, so that its integer decay is gradual.

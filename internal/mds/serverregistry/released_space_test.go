@@ -6,20 +6,50 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// This is an open issue: a repair that has stalled for the reserved space continues only at its periodic retry.
-func TestReleasedSpaceWakesNoStalledRepair(t *testing.T) {
+func makeRegistryWithFreeSpace(store object.StoreID, freeBytes uint64) *Registry {
+	only, view := &server{}, &View{Health: control.ProbeReply{FreeBytes: freeBytes}}
+	view.Store, view.State = store, recovery.ServerUp
+	only.view.Store(view)
+	registry := &Registry{}
+	registry.servers.Store(&serverSet{byStore: map[object.StoreID]*server{store: only}, list: []*server{only}})
+	return registry
+}
+
+func TestReleasedSpaceWakesStalledRepair(t *testing.T) {
 	t.Parallel()
 	const repaired, stalled, store = 1, 2, 3
-	var registry Registry
-	registry.ReplaceReservedSpace(repaired, map[object.StoreID]uint64{store: 1 << 20})
+	registry := makeRegistryWithFreeSpace(store, 100<<20)
+	hasServer := func(file object.FileID) bool {
+		_, isFound := registry.ChooseServer(recovery.Placement{File: file, RequiredBytes: 60 << 20, ReservedBytes: 60 << 20})
+		return isFound
+	}
+	require.True(t, hasServer(repaired))
+	require.False(t, hasServer(stalled))
+	require.False(t, registry.TakeAwaitedRelease())
 	registry.ReleaseSpace(repaired)
-	require.Eventually(t, func() bool {
-		registry.reservations.mutex.Lock()
-		defer registry.reservations.mutex.Unlock()
-		return registry.reservations.getBytesOfOthers(stalled, store) == 0
-	}, time.Minute, 10*time.Millisecond)
-	require.Zero(t, registry.GetRegistryVersion())
+	require.Eventually(t, registry.TakeAwaitedRelease, time.Minute, 10*time.Millisecond)
+	require.True(t, hasServer(stalled))
+	require.False(t, registry.TakeAwaitedRelease())
+}
+
+func TestCloneReservesOnlyTheBlocksThatItsTargetLacks(t *testing.T) {
+	t.Parallel()
+	const store, dataBytes = 3, 1 << 30
+	registry := makeRegistryWithFreeSpace(store, 100<<20)
+	hasServer := func(file object.FileID, missingCount int) bool {
+		_, isFound := registry.ChooseServer(recovery.Placement{
+			File: file, RequiredBytes: dataBytes * 33 / 32, ReservedBytes: dataBytes * 33 / 32,
+			SharedBytesByStore: map[object.StoreID]uint64{store: estimateSharedBytes(dataBytes, object.MaxSampleCount, missingCount)},
+		})
+		return isFound
+	}
+	require.False(t, hasServer(1, object.MaxSampleCount/10))
+	for file := range object.FileID(20) {
+		require.True(t, hasServer(2+file, 0))
+	}
 }

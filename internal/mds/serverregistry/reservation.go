@@ -16,6 +16,10 @@ type spaceReservations struct {
 	mutex        sync.Mutex
 	bytesByStore map[object.StoreID]uint64
 	byFile       map[object.FileID][]spaceReservation
+	// isReleaseAwaited means that a file has found no server beside the reservations of others.
+	isReleaseAwaited bool
+	// hasAwaitedRelease is the result of the next TakeAwaitedRelease.
+	hasAwaitedRelease bool
 }
 
 type spaceReservation struct {
@@ -73,5 +77,17 @@ func (r *Registry) ReleaseSpace(file object.FileID) {
 		for _, reservation := range released {
 			reservations.bytesByStore[reservation.store] -= reservation.byteCount
 		}
+		if reservations.isReleaseAwaited {
+			reservations.hasAwaitedRelease, reservations.isReleaseAwaited = true, false
+		}
 	})
+}
+
+// TakeAwaitedRelease reports whether a reservation has ended since the previous call, after a file had found no server beside it.
+func (r *Registry) TakeAwaitedRelease() bool {
+	r.reservations.mutex.Lock()
+	defer r.reservations.mutex.Unlock()
+	hasRelease := r.reservations.hasAwaitedRelease
+	r.reservations.hasAwaitedRelease = false
+	return hasRelease
 }

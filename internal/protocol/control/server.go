@@ -47,6 +47,8 @@ const (
 	procedureReportOutage
 	procedureMergeWitnessRecord
 	procedureEstimateRelease
+	procedureSampleBlocks
+	procedureFindMissingBlocks
 )
 
 const (
@@ -76,6 +78,8 @@ type Service interface {
 	TakeUsage(context.Context, Header) (usage.Report, error)
 	DescribeDisk(context.Context, Header) (Disk, error)
 	EstimateRelease(context.Context, ReleaseRequest) (object.ReleaseEstimate, error)
+	SampleBlocks(context.Context, SampleRequest) (BlockSamples, error)
+	FindMissingBlocks(context.Context, MissingBlocksRequest) (BlockSamples, error)
 
 	BeginCopy(context.Context, CopyNotice) (object.Status, error)
 	EndCopy(context.Context, CopyNotice) (object.Status, error)
@@ -171,6 +175,10 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 			estimate, err := service.EstimateRelease(ctx, request)
 			return releaseReply(estimate), err
 		})
+	case procedureSampleBlocks:
+		serveCall(ctx, call, service.SampleBlocks)
+	case procedureFindMissingBlocks:
+		serveCall(ctx, call, service.FindMissingBlocks)
 	case procedureQueryFlush:
 		serveCall(ctx, call, func(ctx context.Context, query FlushQuery) (flushReply, error) {
 			state, err := service.QueryFlush(ctx, query)
