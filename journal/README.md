@@ -73,6 +73,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A current copy waited for a second one](waits-for-a-second-copy.md)
 - [Write counts do not rule out a rollback](write-count-ranking.md)
 - [A write into a lost block never ended](write-to-lost-block.md)
+- [A clone never regained its second mirror](clones-never-regain-mirror.md)
 
 </details>
 
@@ -607,6 +608,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A restore from the trash separated the names of a symbolic link](trash-separates-special-links.md)
 - [A directory that was restored twice refused its own file](twice-restored-directory-refuses-old-file.md)
 - [After an upgrade, a hard link could not be restored from the trash](upgrade-blocks-trash-restore-of-link.md)
+- [The trash was purged for blocks that other files hold](trash-purged-for-shared-blocks.md)
 
 </details>
 
