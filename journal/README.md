@@ -622,6 +622,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [replicate trusted that its destination was as it had left it](replicate-trusts-destination.md)
 - [replicate reached files and trees outside its destination](replicate-leaves-destination.md)
 - [A change of the interval deleted scheduled snapshots](interval-change-deletes-scheduled-snapshots.md)
+- [Deep directories and hard links took quadratic memory](quadratic-memory-of-walks.md)
 
 ## Backup and restore
 
@@ -725,6 +726,9 @@ Each section starts with the current design of its mechanism. The decisions that
 - [verify reported a moved mirror](verify-reports-moved-mirror.md)
 - [An export rule with an IPv6 zone lost its options](export-rule-with-zone-loses-options.md)
 - [host add hung on a pipe](host-add-hangs-on-pipe.md)
+- [The documented migration left differences, and exposed its top directory](migration-leaves-differences.md)
+- [The purge took symbolic links in use](purge-deletes-symlink-in-use.md)
+- [A pattern matched from the middle of a UTF-8 character](find-name-splits-utf8-character.md)
 
 </details>
 

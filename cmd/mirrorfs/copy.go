@@ -33,6 +33,7 @@ Modes, modification times and holes are kept, and with -r so are symbolic links 
 With -a, so are owners, user xattrs and hard links; an owner that root cannot keep is an error, as is an ACL.
 With -u, a copy resumes: it skips each target that has its source's size and mtime, or a later mtime.
 --delete, --exclude, --dry-run and --checksum are as in rsync, with SOURCE/. in place of its SOURCE/.
+With --delete, a newer target that -u keeps is an error, because the trees then differ.
 When the command succeeds, every file that it wrote to the cluster is saved on all its mirrors.`,
 		Example: `  mirrorfs cp --cluster demo -r results mirrorfs:/
   mirrorfs cp --cluster demo mirrorfs:/results/sample.bam .`,

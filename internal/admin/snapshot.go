@@ -79,6 +79,7 @@ type SnapshotDifference struct {
 	Old  SnapshotFile `json:"old,omitzero"`
 	New  SnapshotFile `json:"new,omitzero"`
 	// OldPaths has the names of New in the old snapshot, if it is a regular file that had the same content there, or a special file with several links.
+	// Only the first difference of a file has them all. The others have one, which is Path if that is among them.
 	OldPaths [][]byte `json:"old_paths,omitzero"`
 	// HasOnlyNewTimes means that Old and New are one directory, of which only the entries and the times differ.
 	HasOnlyNewTimes bool `json:"only_new_times,omitzero"`

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 )
+
+const groupPermissions = 0o070
 
 // Permissions is the mode and the ACLs of a file.
 type Permissions struct {
@@ -46,6 +49,25 @@ func (c *copier) readCopiedPermissions(source entry) (Permissions, error) {
 	}
 	permissions.IncludesACLs = !source.isSymlink()
 	return permissions, err
+}
+
+// protectDirectory precedes the copies into an existing directory. It gives target the owner of source and no
+// more rights than that has, so that the former ones expose no new entry. The final attributes report a failure.
+func (c *copier) protectDirectory(ctx context.Context, source, target entry) {
+	permissions, err := readPermissions(source)
+	hasOwner := !c.options.IsArchive || hasReplicatedOwnerOf(target, source)
+	if err != nil || hasOwner && hasPermissionsOf(target, source) {
+		return
+	}
+	if !hasOwner {
+		_ = copyOwner(ctx, source, target.Location)
+	}
+	// The group bits of the mode limit the entries of an ACL, which may name other users than those of source.
+	mode := target.info.Mode()&^(fs.ModePerm&^permissions.dropACLs().Mode) | ownerPermissions
+	if current, err := readPermissions(target); err != nil || current.ACLs != permissions.ACLs && !current.ACLs.IsZero() {
+		mode &^= groupPermissions
+	}
+	_ = target.FileSystem.SetAttributes(ctx, target.Path, Permissions{Mode: mode}, Times{Modify: target.info.ModTime()})
 }
 
 // hasPermissionsOf reports whether target is known to have the mode and the ACLs of source.

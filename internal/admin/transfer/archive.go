@@ -80,9 +80,14 @@ func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error
 		return err
 	} else if isNewer {
 		c.recordSkip(source, &c.summary.NewerCount)
+		if c.options.DeletesExtraneous {
+			return fmt.Errorf("%s is newer than %s, so -u keeps it; remove it, or pass --checksum in place of -u", target.Path, source.Path)
+		}
 		return nil
 	}
-	if c.options.ComparesContent && c.isComparable(source, target) {
+	if c.isSharedWithOtherSource(source, target) {
+		target.content = contentDifferent
+	} else if c.options.ComparesContent && c.isComparable(source, target) {
 		var err error
 		if target.content, err = compareContent(ctx, source, target); err != nil {
 			return err
@@ -112,6 +117,15 @@ func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error
 		return errors.Join(fmt.Errorf("copy %s as a separate file: %w", source.Path, err), c.copyFile(ctx, source, target))
 	}
 	return err
+}
+
+// isSharedWithOtherSource reports whether a copy that makes two trees equal has reached target by the name of another source file.
+func (c *copier) isSharedWithOtherSource(source, target entry) bool {
+	if !c.options.IsArchive || !c.options.DeletesExtraneous || target.info == nil || target.getIdentity().LinkCount < 2 {
+		return false
+	}
+	firstSource, _ := c.sourceByTarget.LoadOrStore(target.getInodeKey(), source.getInodeKey())
+	return firstSource != source.getInodeKey()
 }
 
 // linkFile makes target a name of the file at linked. An existing target stays unless that succeeds.
@@ -153,6 +167,21 @@ func readCopiedXattrs(ctx context.Context, file entry) (map[string][]byte, error
 	valueByName, err := file.FileSystem.ReadXattrs(ctx, file.Path)
 	delete(valueByName, markerXattrName)
 	return valueByName, err
+}
+
+// removeOtherXattrs removes the xattrs of target that source lacks.
+func removeOtherXattrs(ctx context.Context, source entry, target Location) error {
+	existing, err := readCopiedXattrs(ctx, entry{Location: target, info: source.info})
+	if err != nil || len(existing) == 0 {
+		return err
+	}
+	kept, err := readCopiedXattrs(ctx, source)
+	for name := range existing {
+		if _, isKept := kept[name]; !isKept && err == nil {
+			err = target.FileSystem.RemoveXattr(ctx, target.Path, name)
+		}
+	}
+	return err
 }
 
 func copyXattrs(ctx context.Context, source entry, target Location) error {

@@ -26,7 +26,7 @@ type Options struct {
 	IsRecursive bool
 	// IsArchive also keeps owners, user xattrs and hard links. It needs IsRecursive.
 	IsArchive bool
-	// IsUpdate skips the targets that are complete or newer, so that a copy can resume.
+	// IsUpdate skips the targets that are complete or newer, so that a copy can resume. With DeletesExtraneous, a newer one is an error.
 	IsUpdate bool
 	// ComparesContent skips the targets that have their source's content, and no others. With IsUpdate, newer ones stay too.
 	ComparesContent bool
@@ -74,6 +74,8 @@ type copier struct {
 	links       *linkTable
 	// targetLocks belongs to lockTarget.
 	targetLocks sync.Map
+	// sourceByTarget belongs to isSharedWithOtherSource.
+	sourceByTarget sync.Map
 	// argumentTemporaries is pendingDirectory.temporaries for the targets of the arguments. It is listed on first use.
 	argumentTemporaries temporaryTable
 
@@ -257,17 +259,22 @@ func (c *copier) prepareDirectory(ctx context.Context, directory *pendingDirecto
 		return target.FileSystem.Mkdir(ctx, target.Path, ownerPermissions)
 	}
 	directory.temporaries = c.listTemporaries(ctx, target.Location)
-	if !c.options.DeletesExtraneous {
-		return nil
+	if c.options.DeletesExtraneous {
+		err := c.checkOutsideSource(ctx, target)
+		if err == nil && directory.parent == nil {
+			err = c.checkAncestorsOutsideSource(ctx, target)
+		}
+		if err == nil {
+			err = c.deleteExtraneous(ctx, directory, target)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	err := c.checkOutsideSource(ctx, target)
-	if err == nil && directory.parent == nil {
-		err = c.checkAncestorsOutsideSource(ctx, target)
+	if c.setsAttributesOf(target.Location) && !c.options.IsDryRun {
+		c.protectDirectory(ctx, directory.source, target)
 	}
-	if err != nil {
-		return err
-	}
-	return c.deleteExtraneous(ctx, directory, target)
+	return nil
 }
 
 // acquire does nothing on a nil directory.
@@ -280,13 +287,17 @@ func (d *pendingDirectory) acquire() {
 // release finishes the directory with its last reference, and then releases its parent.
 func (c *copier) release(ctx context.Context, directory *pendingDirectory) {
 	for ; directory != nil && directory.referenceCount.Add(-1) == 0; directory = directory.parent {
-		// A destination that only receives a source's contents keeps its attributes.
 		// An interrupted copy leaves the directory writable for its resumption.
-		if path.Base(directory.target.Path) != "." && ctx.Err() == nil && !c.options.IsDryRun {
+		if c.setsAttributesOf(directory.target) && ctx.Err() == nil && !c.options.IsDryRun {
 			c.recordError(ctx, c.copyAttributes(ctx, directory.source, directory.target))
 		}
 		c.updateSummary(func(summary *Summary) { summary.DirectoryCount++ })
 	}
+}
+
+// setsAttributesOf is false for a destination that only receives a source's contents, unless the copy is an archive.
+func (c *copier) setsAttributesOf(directory Location) bool {
+	return c.options.IsArchive || path.Base(directory.Path) != "."
 }
 
 // copyAttributes is updateAttributes for a new copy, which in an archive gets the atime of source.
@@ -307,7 +318,10 @@ func (c *copier) updateAttributes(ctx context.Context, source entry, target Loca
 	var xattrErr, ownerErr error
 	if c.options.IsArchive {
 		// The mode may forbid the xattrs, and a change of owner clears set-ID bits.
-		xattrErr = copyXattrs(ctx, source, target)
+		if c.options.DeletesExtraneous {
+			xattrErr = removeOtherXattrs(ctx, source, target)
+		}
+		xattrErr = errors.Join(xattrErr, copyXattrs(ctx, source, target))
 		ownerErr = copyOwner(ctx, source, target)
 	}
 	if mode := permissions.Mode; mode.IsRegular() && mode&(fs.ModeSetuid|fs.ModeSetgid) != 0 {

@@ -5,12 +5,14 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/namepattern"
 )
 
 // Exclusion is a pattern of rsync's --exclude.
 type Exclusion struct {
-	// components are patterns of path.Match, or anyComponents.
-	components             []string
+	// components has nil for anyComponents.
+	components             []namepattern.Pattern
 	matchesOnlyDirectories bool
 }
 
@@ -30,32 +32,36 @@ func ParseExclusion(pattern string) (Exclusion, error) {
 	if !strings.ContainsAny(pattern, "*?[") {
 		trimmed = strings.ReplaceAll(trimmed, `\`, `\\`) // As in rsync, a backslash escapes only in a pattern with a wildcard.
 	}
-	exclusion := Exclusion{components: strings.Split(negationReplacer.Replace(trimmed), "/"), matchesOnlyDirectories: strings.HasSuffix(pattern, "/")}
-	for _, component := range exclusion.components {
-		_, err := path.Match(component, "")
+	exclusion := Exclusion{matchesOnlyDirectories: strings.HasSuffix(pattern, "/")}
+	components := strings.Split(negationReplacer.Replace(trimmed), "/")
+	if components[len(components)-1] == anyComponents {
+		components = append(components, "*") // That selects the contents of a directory, but not the directory.
+	}
+	if !strings.HasPrefix(pattern, "/") {
+		components = slices.Insert(components, 0, anyComponents)
+	}
+	for _, component := range components {
+		parsed, err := namepattern.Parse(component)
 		if err != nil || component == "" || component == "." || component == ".." || strings.Contains(component, "[:") ||
 			component != anyComponents && strings.Contains(component, anyComponents) {
 			return exclusion, fmt.Errorf("pattern %q has the component %q, expected a name with *, ? or [a-z], or ** alone", pattern, component)
 		}
-	}
-	if exclusion.components[len(exclusion.components)-1] == anyComponents {
-		exclusion.components = append(exclusion.components, "*") // That selects the contents of a directory, but not the directory.
-	}
-	if !strings.HasPrefix(pattern, "/") {
-		exclusion.components = slices.Insert(exclusion.components, 0, anyComponents)
+		if component == anyComponents {
+			parsed = nil
+		}
+		exclusion.components = append(exclusion.components, parsed)
 	}
 	return exclusion, nil
 }
 
-func matchComponents(patterns, names []string) bool {
+func matchComponents(patterns []namepattern.Pattern, names []string) bool {
 	if len(patterns) == 0 || len(names) == 0 {
 		return len(patterns) == len(names)
 	}
-	if patterns[0] == anyComponents {
+	if patterns[0] == nil {
 		return matchComponents(patterns[1:], names) || matchComponents(patterns, names[1:])
 	}
-	isMatch, _ := path.Match(patterns[0], names[0]) // ParseExclusion has checked the pattern.
-	return isMatch && matchComponents(patterns[1:], names[1:])
+	return patterns[0].Matches(names[0]) && matchComponents(patterns[1:], names[1:])
 }
 
 // isExcluded takes the components of a path from the parent of its source argument, or from that argument if it ends in "/.".

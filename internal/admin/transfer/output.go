@@ -195,7 +195,7 @@ func (c *copier) checkReplacement(ctx context.Context, source, target entry, out
 	if actual.UID != expected.UID && actual.UID != former.UID || actual.GID != expected.GID && actual.GID != former.GID {
 		return fmt.Errorf("the target is unchanged: its replacement has the owner %d:%d, expected %d:%d", actual.UID, actual.GID, expected.UID, expected.GID)
 	}
-	if isCurrent && attributeErr != nil && (!c.isCurrent(source, replacement) || !hasXattrsOf(ctx, replacement, source)) {
+	if isCurrent && attributeErr != nil && (!c.isCurrent(source, replacement) || !c.hasXattrsOf(ctx, replacement, source)) {
 		return errors.New("the target is unchanged: its replacement lacks attributes of the source")
 	}
 	return nil

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -111,21 +109,17 @@ func (u *replicaUpdate) recordAttributeError(ctx context.Context, err error) {
 	}
 }
 
-// openDirectory lets the owner change the entries of an existing directory. One that gets
-// other permissions is private until then, so that the former ones expose no new entry.
-func (*replicaUpdate) openDirectory(ctx context.Context, node *replicaNode) {
+// openDirectory lets the owner change the entries of an existing directory. A failure shows in the steps that need that.
+func (u *replicaUpdate) openDirectory(ctx context.Context, node *replicaNode) {
 	target := node.target
 	if !target.isDirectory() {
 		return
 	}
-	// A failure here shows in the steps that need the permissions, and in finishDirectory.
-	mode := target.info.Mode() | ownerPermissions
-	if node.hasContent && !node.hasMetadata && (!hasPermissionsOf(target, node.source) || !hasReplicatedOwnerOf(target, node.source)) {
-		mode = fs.ModeDir | ownerPermissions
-		_ = target.FileSystem.SetOwner(ctx, target.Path, uint32(os.Geteuid()), target.getIdentity().GID, false)
+	if mode := target.info.Mode(); mode&ownerPermissions != ownerPermissions {
+		_ = target.FileSystem.SetAttributes(ctx, target.Path, Permissions{Mode: mode | ownerPermissions}, Times{Modify: target.info.ModTime()})
 	}
-	if mode != target.info.Mode() {
-		_ = target.FileSystem.SetAttributes(ctx, target.Path, Permissions{Mode: mode}, Times{Modify: target.info.ModTime()})
+	if node.hasContent && !node.hasMetadata {
+		u.protectDirectory(ctx, node.source, target)
 	}
 }
 
@@ -252,11 +246,9 @@ func (c *copier) replaceAttributes(ctx context.Context, source entry, location L
 			return err
 		}
 	}
-	xattrs, err := readCopiedXattrs(ctx, target)
-	for name := range maps.Keys(xattrs) {
-		err = errors.Join(err, target.FileSystem.RemoveXattr(ctx, target.Path, name))
-	}
-	return errors.Join(err, changeDurably(ctx, location, func() error { return c.copyAttributes(ctx, source, location) }))
+	return changeDurably(ctx, location, func() error {
+		return errors.Join(removeOtherXattrs(ctx, source, location), c.copyAttributes(ctx, source, location))
+	})
 }
 
 // changeDurably syncs a local file after change, which may take away the right to open it. A cluster needs no sync.

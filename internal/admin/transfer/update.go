@@ -62,7 +62,7 @@ func (c *copier) wouldChangeOtherNames(ctx context.Context, source, target entry
 			expected.Mode &^= fs.ModeSetuid | fs.ModeSetgid
 		}
 	}
-	return errors.Join(sourceErr, targetErr) != nil || actual != expected || !hasXattrsOf(ctx, target, source)
+	return errors.Join(sourceErr, targetErr) != nil || actual != expected || !c.hasXattrsOf(ctx, target, source)
 }
 
 // postponedName is a name of a target for which wouldChangeOtherNames depends on the rest of the walk.
@@ -144,16 +144,19 @@ func (c *copier) skipCurrent(ctx context.Context, source, target entry) error {
 // needsAttributes reports whether skipCurrent changes target.
 func (c *copier) needsAttributes(ctx context.Context, source, target entry) bool {
 	return !target.info.ModTime().Equal(source.info.ModTime()) ||
-		c.options.IsArchive && (!target.hasOwnerOf(source) || !hasPermissionsOf(target, source) || !hasXattrsOf(ctx, target, source))
+		c.options.IsArchive && (!target.hasOwnerOf(source) || !hasPermissionsOf(target, source) || !c.hasXattrsOf(ctx, target, source))
 }
 
-// hasXattrsOf reports whether target is known to have every xattr of source.
-func hasXattrsOf(ctx context.Context, target, source entry) bool {
+// hasXattrsOf reports whether target is known to have every xattr of source and, with Options.DeletesExtraneous, no other.
+func (c *copier) hasXattrsOf(ctx context.Context, target, source entry) bool {
 	expected, err := readCopiedXattrs(ctx, source)
-	if len(expected) == 0 {
+	if len(expected) == 0 && !c.options.DeletesExtraneous {
 		return err == nil
 	}
-	actual, _ := readCopiedXattrs(ctx, target) // After an error, none is found.
+	actual, targetErr := readCopiedXattrs(ctx, target)
+	if err != nil || targetErr != nil || c.options.DeletesExtraneous && len(actual) != len(expected) {
+		return false
+	}
 	for name, expectedValue := range expected {
 		if value, found := actual[name]; !found || !bytes.Equal(value, expectedValue) {
 			return false

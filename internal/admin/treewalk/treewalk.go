@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/linkedpath"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -108,17 +109,17 @@ type Match struct {
 
 // FindFiles passes the matches at or below treePath to visit, in groups. A directory precedes its entries.
 func FindFiles(ctx context.Context, backend admin.Space, treePath string, filter admin.FileFilter, visit func([]Match) error) error {
-	pathByDirectory := map[object.FileID]string{0: path.Dir(path.Clean(treePath))}
+	pathByDirectory := map[object.FileID]*linkedpath.Path{0: linkedpath.New(path.Dir(path.Clean(treePath)))}
 	var matches []Match
 	return walkPages(ctx, backend, admin.TreeQuery{Path: []byte(treePath), Filter: &filter}, func(page *admin.TreePage) error {
 		matches = matches[:0]
 		for _, entry := range page.Entries {
-			entryPath := path.Join(pathByDirectory[entry.Directory], string(entry.Name))
+			entryPath := pathByDirectory[entry.Directory].Join(string(entry.Name))
 			if entry.Type.IsDir() {
 				pathByDirectory[entry.ID] = entryPath
 			}
 			if entry.IsMatch {
-				matches = append(matches, Match{TreeEntry: entry, Path: entryPath})
+				matches = append(matches, Match{TreeEntry: entry, Path: path.Clean(entryPath.String())})
 			}
 		}
 		return visit(matches)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 	"syscall"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/linkedpath"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -95,33 +95,33 @@ func (v *Verifier) CheckTree(ctx context.Context, path string, report func(Probl
 	workers, workerCtx := errgroup.WithContext(ctx)
 	workers.SetLimit(parallelFileCount)
 	check := &treeCheck{verifier: v, workers: workers, report: report}
-	check.visitPath(workerCtx, path, attributes)
+	check.visitPath(workerCtx, linkedpath.New(path), attributes)
 	if err := workers.Wait(); err != nil {
 		return check.summary, err
 	}
 	return check.summary, context.Cause(ctx)
 }
 
-func (c *treeCheck) visitPath(ctx context.Context, path string, attributes client.Attributes) {
+func (c *treeCheck) visitPath(ctx context.Context, path *linkedpath.Path, attributes client.Attributes) {
 	switch {
 	case attributes.FileMode().IsRegular():
-		c.workers.Go(func() error { return c.checkFile(ctx, path, object.FileID(attributes.FileID)) })
+		c.workers.Go(func() error { return c.checkFile(ctx, path.String(), object.FileID(attributes.FileID)) })
 	case attributes.IsDir():
 		err := c.visitDirectory(ctx, path, attributes.Handle)
 		if err != nil && ctx.Err() == nil && !errors.Is(err, syscall.ESTALE) {
-			c.recordProblems(path, []string{fmt.Sprintf("cannot list the directory: %v", err)})
+			c.recordProblems(path.String(), []string{fmt.Sprintf("cannot list the directory: %v", err)})
 		}
 	}
 }
 
-func (c *treeCheck) visitDirectory(ctx context.Context, path string, directory client.Handle) error {
+func (c *treeCheck) visitDirectory(ctx context.Context, path *linkedpath.Path, directory client.Handle) error {
 	for cookie := uint64(0); ; {
 		entries, isEnd, err := c.verifier.files.ReadDirPage(ctx, directory, cookie)
 		if err != nil {
 			return err
 		}
 		for _, entry := range entries {
-			c.visitPath(ctx, strings.TrimSuffix(path, "/")+"/"+entry.Name, entry.Attributes)
+			c.visitPath(ctx, path.Join(entry.Name), entry.Attributes)
 			cookie = entry.Cookie
 		}
 		if isEnd {

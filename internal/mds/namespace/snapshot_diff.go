@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"path"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -40,15 +38,19 @@ type differ struct {
 	namespace *Namespace
 	// readers has the old and the new snapshot.
 	readers [2]snapshotReader
-	// namesByPath has the entries of each directory of the new snapshot that are, or lead to, a changed inode.
-	namesByPath map[string]map[string]bool
+	// namesByDirectory has the entries of each directory of the new snapshot that are, or lead to, a changed inode.
+	namesByDirectory map[object.FileID]map[string]bool
+	// oldPathsByFile has the results of listOldPaths for the files with several names.
+	oldPathsByFile map[object.FileID][]string
+	// path is that of the compared files. All levels of the descent share it, so that memory is linear in the depth.
+	path []byte
 }
 
 // DiffSnapshots visits every Difference. Its time depends on the changes and on the size of the
 // changed directories, not on that of the tree. It returns ESTALE if a snapshot is deleted meanwhile.
 func (n *Namespace) DiffSnapshots(ctx context.Context, request DiffRequest) (err error) {
 	table := n.snapshots.Load()
-	d := differ{DiffRequest: request, ctx: ctx, namespace: n, namesByPath: map[string]map[string]bool{}}
+	d := differ{DiffRequest: request, ctx: ctx, namespace: n, namesByDirectory: map[object.FileID]map[string]bool{}, oldPathsByFile: map[object.FileID][]string{}}
 	for index, id := range [...]SnapshotID{cmp.Or(request.Old, request.New), request.New} {
 		d.readers[index] = snapshotReader{namespace: n, table: table, snapshot: table.findByID(id)}
 		if snapshot := d.readers[index].snapshot; snapshot == nil || snapshot.State != SnapshotReady {
@@ -65,7 +67,7 @@ func (n *Namespace) DiffSnapshots(ctx context.Context, request DiffRequest) (err
 		err = d.markChangedPaths()
 	}
 	if err == nil {
-		err = d.compareFiles("", roots)
+		err = d.compareFiles(roots)
 	}
 	return cmp.Or(d.readers[0].checkExistence(), d.readers[1].checkExistence(), err)
 }
@@ -86,32 +88,42 @@ func (d *differ) markChangedPaths() (err error) {
 	}
 	slices.Sort(files)
 	for _, file := range slices.Compact(files) {
-		paths, err := reader.listPaths(file)
-		if err := cmp.Or(err, d.ctx.Err()); err != nil {
+		if err := cmp.Or(d.markNames(file), d.ctx.Err()); err != nil {
 			return err
-		}
-		for _, filePath := range paths {
-			d.markPath(filePath)
 		}
 	}
 	return nil
 }
 
-func (d *differ) markPath(filePath string) {
-	for filePath != "" {
-		directoryPath, name := path.Split(filePath)
-		filePath = strings.TrimSuffix(directoryPath, "/")
-		if names := d.namesByPath[filePath]; names != nil {
-			names[name] = true
-			return
-		}
-		d.namesByPath[filePath] = map[string]bool{name: true}
+// markNames adds the names of file in the new snapshot, and those of the directories above them, to namesByDirectory.
+func (d *differ) markNames(file object.FileID) error {
+	reader := d.readers[1]
+	if file == reader.snapshot.Directory || file == RootID {
+		return nil
 	}
+	version, err := reader.readVersion(file)
+	if isAbsent(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	locations, err := reader.listLinks(&version.inode)
+	for _, location := range locations {
+		if names := d.namesByDirectory[location.Directory]; names != nil {
+			names[location.Name] = true
+			continue
+		}
+		d.namesByDirectory[location.Directory] = map[string]bool{location.Name: true}
+		if err := d.markNames(location.Directory); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
-// compareFiles takes the file at filePath in each snapshot, or 0.
-func (d *differ) compareFiles(filePath string, files [2]object.FileID) (err error) {
-	difference := Difference{Path: filePath}
+// compareFiles takes the file at d.path in each snapshot, or 0.
+func (d *differ) compareFiles(files [2]object.FileID) (err error) {
+	var difference Difference
 	var directories [2]object.FileID
 	for index, inode := range [...]*Inode{&difference.Old, &difference.New} {
 		if files[index] == 0 {
@@ -133,7 +145,7 @@ func (d *differ) compareFiles(filePath string, files [2]object.FileID) (err erro
 			return err
 		}
 	}
-	for name := range d.namesByPath[filePath] {
+	for name := range d.namesByDirectory[directories[1]] {
 		if _, isChanged := filesByName[name]; !isChanged {
 			entry, err := d.readers[1].lookUpEntry(Location{directories[1], name})
 			if err != nil {
@@ -142,8 +154,10 @@ func (d *differ) compareFiles(filePath string, files [2]object.FileID) (err erro
 			filesByName[name] = [2]object.FileID{entry.ID, entry.ID}
 		}
 	}
+	pathLength := len(d.path)
 	for _, name := range slices.Sorted(maps.Keys(filesByName)) {
-		if err := d.compareFiles(filePath+"/"+name, filesByName[name]); err != nil {
+		d.path = append(append(d.path[:pathLength], '/'), name...)
+		if err := d.compareFiles(filesByName[name]); err != nil {
 			return err
 		}
 	}
@@ -188,7 +202,7 @@ func (d *differ) reportDifference(difference *Difference) (err error) {
 	if after.Type == TypeRegular && d.Old != 0 {
 		hasSameContent, err := d.hasSameContent(after)
 		if isEqual = isEqual && hasSameContent; err == nil && hasSameContent && !isEqual {
-			difference.OldPaths, err = d.readers[0].listPaths(after.ID)
+			difference.OldPaths, err = d.listOldPaths(after)
 		}
 		if err != nil {
 			return err
@@ -198,7 +212,7 @@ func (d *differ) reportDifference(difference *Difference) (err error) {
 		return nil
 	}
 	if after.Type != TypeRegular && after.Type != TypeDirectory && after.LinkCount > 1 && d.Old != 0 {
-		if difference.OldPaths, err = d.readers[0].listPaths(after.ID); err != nil {
+		if difference.OldPaths, err = d.listOldPaths(after); err != nil {
 			return err
 		}
 	}
@@ -210,7 +224,20 @@ func (d *differ) reportDifference(difference *Difference) (err error) {
 		}
 		difference.HasOnlyNewTimes = slices.Equal(oldRecords.xattrs, newRecords.xattrs)
 	}
-	return d.Visit(difference)
+	visited := *difference // The caller's frame must not keep the path.
+	visited.Path = string(d.path)
+	return d.Visit(&visited)
+}
+
+func (d *differ) listOldPaths(file *Inode) ([]string, error) {
+	if paths, found := d.oldPathsByFile[file.ID]; found {
+		return paths, nil
+	}
+	paths, err := d.readers[0].listPaths(file.ID)
+	if err == nil && file.LinkCount > 1 {
+		d.oldPathsByFile[file.ID] = paths
+	}
+	return paths, err
 }
 
 // hasSameContent reports whether the old snapshot has the content of file, which is a regular file of the new one.

@@ -13,6 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/snapshot"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // snapshotHoldTimeout is how long one StartSnapshot waits. It is below the timeout of the operator's client.
@@ -93,13 +94,24 @@ func (b *Backend) RenameSnapshot(ctx context.Context, renamed admin.Snapshot) er
 
 // DiffSnapshots implements admin.Backend.
 func (b *Backend) DiffSnapshots(ctx context.Context, pair admin.SnapshotPair, visit func(*admin.SnapshotDifference) error) error {
+	hasSentOldPaths := map[object.FileID]bool{}
 	return b.finishCall(ctx, explainPairError(b.Snapshots.DiffSnapshots(ctx, namespace.SnapshotID(pair.Old), namespace.SnapshotID(pair.New), func(found *namespace.Difference) error {
 		difference := &admin.SnapshotDifference{
 			Path: []byte(found.Path), HasOnlyNewTimes: found.HasOnlyNewTimes,
 			Old: admin.SnapshotFile{ID: found.Old.ID, Type: modeByFileType[found.Old.Type]},
 			New: admin.SnapshotFile{ID: found.New.ID, Type: modeByFileType[found.New.Type]},
 		}
-		for _, oldPath := range found.OldPaths {
+		oldPaths := found.OldPaths
+		switch {
+		case len(oldPaths) < 2:
+		case !hasSentOldPaths[found.New.ID]:
+			hasSentOldPaths[found.New.ID] = true
+		case found.Old.ID == found.New.ID:
+			oldPaths = []string{found.Path}
+		default:
+			oldPaths = oldPaths[:1]
+		}
+		for _, oldPath := range oldPaths {
 			difference.OldPaths = append(difference.OldPaths, []byte(oldPath))
 		}
 		return visit(difference)

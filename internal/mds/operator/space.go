@@ -11,6 +11,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/namepattern"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
@@ -27,7 +28,7 @@ func (b *Backend) ReadTreePage(ctx context.Context, query admin.TreeQuery) (admi
 	}
 	builder := treePageBuilder{filter: query.Filter, now: time.Now(), page: admin.TreePage{UsageByUID: map[uint32]admin.QuotaAmount{}}}
 	if query.Filter != nil {
-		builder.namePattern = string(query.Filter.NamePattern)
+		builder.namePattern, _ = namepattern.Parse(string(query.Filter.NamePattern)) // A malformed pattern matches nothing.
 	}
 	select {
 	case treePageSlots <- struct{}{}:
@@ -77,7 +78,7 @@ func (b *Backend) readTreeEntries(cursors []admin.TreeCursor, builder *treePageB
 // treePageBuilder sums or filters the files of one page.
 type treePageBuilder struct {
 	filter      *admin.FileFilter
-	namePattern string
+	namePattern namepattern.Pattern
 	now         time.Time
 	page        admin.TreePage
 }
@@ -107,11 +108,12 @@ func (p *treePageBuilder) matchesFile(name string, inode *namespace.Inode) bool 
 		filter.UID != nil && inode.UID != *filter.UID,
 		filter.LargerThan != nil && (inode.Type != namespace.TypeRegular || inode.Size <= *filter.LargerThan),
 		filter.UnmodifiedFor != nil && p.now.Sub(time.Unix(0, inode.ModifyTime)) <= *filter.UnmodifiedFor,
+		// A kernel follows a cached symbolic link, and opens a FIFO or a socket, without a request.
+		filter.UnaccessedFor != nil && inode.Type != namespace.TypeRegular && inode.Type != namespace.TypeDirectory,
 		filter.UnaccessedFor != nil && p.now.Sub(inode.GetLatestPossibleAccess()) <= *filter.UnaccessedFor:
 		return false
 	}
-	isMatch, _ := path.Match(p.namePattern, name) // A malformed pattern matches nothing.
-	return isMatch || p.namePattern == ""
+	return p.namePattern == nil || p.namePattern.Matches(name)
 }
 
 // DeleteFoundFiles implements admin.Backend.
