@@ -84,7 +84,7 @@ func (s *databaseSet) openCurrent(generation uint64) (*database, databasePositio
 	position, err := current.readPosition()
 	current.initialID = position.Applied
 	for _, other := range generations {
-		if err == nil && other != generation {
+		if err == nil && other != generation && !s.directory.isReadOnly() {
 			err = s.directory.fileSystem.RemoveAll(s.getPath(other))
 		}
 	}
@@ -102,7 +102,7 @@ func (s *databaseSet) createDatabase() (*database, error) {
 
 func (s *databaseSet) openDatabase(generation uint64, mustExist bool) (*database, error) {
 	options := s.buildOptions()
-	options.ErrorIfNotExists = mustExist
+	options.ErrorIfNotExists, options.ReadOnly = mustExist, s.directory.isReadOnly()
 	scheduler := newCompactionScheduler()
 	options.Experimental.CompactionScheduler = scheduler
 	engine, err := pebbledb.Open(s.getPath(generation), options, pebbledb.Observer{

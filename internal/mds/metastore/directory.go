@@ -79,16 +79,22 @@ func (d directory) acquireLock() (io.Closer, error) {
 	if err := d.createDurably(); err != nil {
 		return nil, err
 	}
-	// A killed process keeps its lock until the kernel has released its memory.
-	const lockTimeout, retryInterval = 2 * time.Second, 2 * time.Millisecond
-	path := d.getChild(lockFileName).path
-	lock, err := d.fileSystem.Lock(path)
-	for start := time.Now(); errors.Is(err, syscall.EAGAIN) && time.Since(start) < lockTimeout; {
-		time.Sleep(retryInterval)
-		lock, err = d.fileSystem.Lock(path)
-	}
-	if err != nil {
+	var lock io.Closer
+	if err := retryLock(func() (err error) {
+		lock, err = d.fileSystem.Lock(d.getChild(lockFileName).path)
+		return err
+	}); err != nil {
 		return nil, fmt.Errorf("lock directory %s, which another metadata server may be using: %w", d.path, err)
 	}
 	return lock, nil
+}
+
+// retryLock repeats tryLock after EAGAIN, because a killed process keeps its lock until the kernel has released its memory.
+func retryLock(tryLock func() error) error {
+	const lockTimeout, retryInterval = 2 * time.Second, 2 * time.Millisecond
+	for start := time.Now(); ; time.Sleep(retryInterval) {
+		if err := tryLock(); !errors.Is(err, syscall.EAGAIN) || time.Since(start) >= lockTimeout {
+			return err
+		}
+	}
 }

@@ -10,11 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// BackUpDirectory is Store.Backup for a member that is stopped. It includes the whole
+// BackUpDirectory is Store.Backup for a member that is stopped, and changes nothing in its directory. It includes the whole
 // log, because the member may have crashed before it stored that its end is committed.
 func BackUpDirectory(ctx context.Context, directoryPath string, output io.Writer) (err error) {
 	config := Config{Directory: directoryPath}
 	config.applyDefaults()
+	config.FileSystem = readOnlyFS{config.FileSystem}
 	root := directory{config.FileSystem, directoryPath}
 	if generations, err := root.listNumbers(statePrefix); len(generations) == 0 {
 		return errors.Join(fmt.Errorf("%s is not the directory of a metadata member", directoryPath), err)

@@ -54,7 +54,7 @@ func (l *raftLog) recoverSegments() error {
 	if l.pool.spareNumbers, err = logDirectory.listNumbers(sparePrefix); err != nil {
 		return err
 	}
-	if len(numbers) == 0 {
+	if len(numbers) == 0 && !logDirectory.isReadOnly() {
 		numbers = []uint64{1}
 		if err := l.pool.createSegment(1); err != nil {
 			return err
@@ -89,6 +89,9 @@ func (l *raftLog) recoverSegments() error {
 				return err
 			}
 		}
+	}
+	if logDirectory.isReadOnly() {
+		return nil
 	}
 	// The last frame may exist only in the page cache, and after a failed sync its pages are
 	// clean, so it is written again.
