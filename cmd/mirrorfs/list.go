@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 )
 
 const permissionMask = 0o7777
@@ -205,7 +206,14 @@ func (l *listing) printPath(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
-		report, err := newFileReport(ctx, l.files, strings.TrimSuffix(path, "/")+"/"+entry.Name, entry.Name, &entry.Attributes)
+		entryPath := strings.TrimSuffix(path, "/") + "/" + entry.Name
+		report, err := newFileReport(ctx, l.files, entryPath, entry.Name, &entry.Attributes)
+		if err == nil && (l.isLong || l.isJSON) && fsclient.IsProvisional(&entry.Attributes) {
+			// Only a lookup waits for the current size and mtime.
+			if report, err = describePath(ctx, l.files, entryPath); errors.Is(err, fs.ErrNotExist) {
+				continue
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -239,9 +240,13 @@ func TestUnavailableFileIsRepairedWhenSkippedServerReturns(t *testing.T) {
 
 	outcomes := c.restoreMetadata("--skip-server", servers[0], "--skip-server", servers[1], backup)
 	require.Equal(t, map[string]string{"/file": "unavailable"}, outcomes)
-	// This is an open issue: the listing has the size in the backup.
-	require.EqualValues(t, len("old"), runJSONCommand[[]struct{ Size int }](c, "ls", "/")[0].Size)
-	require.NoError(t, c.Start(harness.NewContext(t)))
+	require.Equal(t, "file\n", c.runCommand("ls", "/"))
+	// The servers return while a listing with sizes waits for them.
+	started := make(chan error, 1)
+	time.AfterFunc(time.Second, func() { started <- c.Start(harness.NewContext(t)) })
+	size := runJSONCommand[[]struct{ Size int }](c, "ls", "/")[0].Size
+	require.NoError(t, <-started)
+	require.Equal(t, len("old and new"), size)
 	c.waitForDeletions()
 	c.requireContent("/file", []byte("old and new"))
 	c.runCommand("verify", "/")
