@@ -617,6 +617,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Snapshots of directory trees](snapshots.md)
 - [Writers waited behind a rebuild for a snapshot's clone](clone-waits-behind-rebuild.md)
 - [A metadata restore did not know clones and retained files](restore-ignores-clones.md)
+- [Snapshots blocked a drain, and a writer on full disks](retained-files-block-maintenance.md)
+- [`snapshot restore` bypassed the rules of ordinary changes](snapshot-restore-bypasses-rules.md)
 - [A snapshot shared mirrors that still differed](snapshot-shares-undecided-mirrors.md)
 - [A snapshot had the old mode with data that was written after `chmod`](snapshot-takes-writes-after-chmod.md)
 - [replicate trusted that its destination was as it had left it](replicate-trusts-destination.md)
@@ -630,6 +632,8 @@ Each section starts with the current design of its mechanism. The decisions that
 
 <details><summary>Bugs and smaller decisions</summary>
 
+- [`backup --from-directory` wrote to the member's directory](offline-backup-writes-to-directory.md)
+- [`ls -l` showed the backup's size for an unavailable file](listing-shows-size-of-backup.md)
 - [backup replaced a symbolic link](backup-replaces-link.md)
 - [One damaged block made a whole orphan unreadable](damaged-orphans-cannot-be-extracted.md)
 - [`orphans extract` read every hole](extraction-reads-holes.md)

@@ -122,6 +122,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	s.snapshots = snapshot.New(ctx, snapshot.Config{
 		Namespace: s.namespace, Files: files, Layouts: s.layouts, Registry: s.registry, ListUnrepairableFiles: s.repairs.ListUnrepairableFiles,
 		ReleaseFile: s.nfs.ReleaseUnlinkedFile, ReleaseClosedFile: s.nfs.ReleaseClosedFile,
+		DiscardClientCaches: s.nfs.DiscardClientCaches, RecordTakeover: s.nfs.RecordTakeover, IsMetadataFull: &s.nfs.IsMetadataFull,
 		AwaitInvalidations: s.nfs.AwaitInvalidations, Confirmed: s.confirmed, Logger: logger,
 	})
 	s.operator = newOperatorServer(s)

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -84,6 +85,15 @@ func (m *Manager) awaitDecidedContent(ctx context.Context, content object.FileID
 	}), nfs4.ErrDelay)
 }
 
+// GetVerifiedContent returns the length and the digest of file. It waits for a verification that is due, and reports whether they are known.
+func (m *Manager) GetVerifiedContent(ctx context.Context, file object.FileID) (content object.Status, isKnown bool) {
+	m.notifyFile(file, func(entry *filestate.Entry) {
+		err := m.retryUntilAvailable(ctx, entry, func() error { return checkVerification(entry) }, entry.File.ExpediteVerification)
+		content, isKnown = object.Status{Length: entry.File.Length, Digest: entry.File.Digest}, err == nil && entry.File.IsVerified() && !entry.File.HasIntent()
+	})
+	return content, isKnown
+}
+
 func checkVerification(entry *filestate.Entry) error {
 	if entry.File.AwaitsVerification() {
 		return recovery.ErrMustWait
@@ -117,6 +127,8 @@ func (m *Manager) cloneForSnapshots(file object.FileID) error {
 	dataClone := m.newServerClone(file, clone.Target, object.MaxLength)
 	if err = dataClone.copyContent(m.ctx); err == nil {
 		err = m.awaitSecondCopy(clone, dataClone)
+	} else if errors.Is(err, recovery.ErrCloneFailed) {
+		err = cmp.Or(m.UpdateFile(file, func(entry *filestate.Entry) error { return entry.File.LeaveFullServers() }), err)
 	}
 	if err = toCloneStatus(err); err == nil {
 		err = m.Namespace.FinishContentClone(clone)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
@@ -46,12 +47,18 @@ type Snapshot struct {
 	State     SnapshotState
 	// CreationTime is in nanoseconds since the Unix epoch.
 	CreationTime int64
-	// RequestID identifies the operator's call, so that its repetition succeeds. It is 0 for a snapshot of a schedule.
+	// RequestID identifies the operator's call, so that its repetition succeeds. A snapshot of a schedule has 0 or pinnedRequestID.
 	RequestID uint64
 
 	// idRange has the IDs under which clients see the files of the snapshot.
 	idRange versionIDRange
 }
+
+// pinnedRequestID marks a snapshot of a schedule that must not expire. The ID of each request is odd.
+const pinnedRequestID = math.MaxUint64 - 1
+
+// IsScheduled reports whether a schedule has created s.
+func (s *Snapshot) IsScheduled() bool { return s.RequestID == 0 || s.RequestID == pinnedRequestID }
 
 // CodeXDR implements xdr.Value.
 func (s *Snapshot) CodeXDR(c *xdr.Codec) {
@@ -181,6 +188,29 @@ func (n *Namespace) DeleteSnapshot(id SnapshotID) error {
 	return nil
 }
 
+// SetSnapshotPinned keeps ExpireSnapshot from deleting snapshot id, or ends that.
+func (n *Namespace) SetSnapshotPinned(id SnapshotID, isPinned bool) error {
+	return n.changeSnapshot(id, func(snapshot *Snapshot) {
+		if snapshot.IsScheduled() {
+			if snapshot.RequestID = 0; isPinned {
+				snapshot.RequestID = pinnedRequestID
+			}
+		}
+	})
+}
+
+// ExpireSnapshot is DeleteSnapshot for a schedule. It keeps a pinned snapshot.
+func (n *Namespace) ExpireSnapshot(id SnapshotID) error {
+	if err := n.changeSnapshot(id, func(snapshot *Snapshot) {
+		if snapshot.RequestID == 0 {
+			snapshot.State = SnapshotDeleting
+		}
+	}); !errors.Is(err, syscall.ENOENT) {
+		return err
+	}
+	return nil
+}
+
 // changeSnapshot returns ENOENT if snapshot id has been deleted.
 func (n *Namespace) changeSnapshot(id SnapshotID, change func(*Snapshot)) error {
 	n.directoryMoveMutex.Lock()
@@ -195,7 +225,9 @@ func (n *Namespace) changeSnapshot(id SnapshotID, change func(*Snapshot)) error 
 	}
 	defer t.release()
 	changed := *current
-	change(&changed)
+	if change(&changed); changed == *current {
+		return nil
+	}
 	if err := t.snapshots.checkName(&changed); err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package namespace
 
 import (
+	"cmp"
+	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -22,6 +25,73 @@ func (n *Namespace) readWholeVersion(id object.FileID) (version inodeVersion, er
 		version.attachedRecords, err = n.readSnapshotRecords(id)
 	}
 	return version, err
+}
+
+// CanRestoreInPlace reports whether file, which is in snapshots current and target, may get the attributes
+// that it has in target. Otherwise they would also show under a name that is outside the tree, or that target lacks.
+func (n *Namespace) CanRestoreInPlace(current, target SnapshotID, file object.FileID) (bool, error) {
+	var versions [2]inodeVersion
+	var ids [2]object.FileID
+	for index, snapshot := range [...]SnapshotID{current, target} {
+		var err error
+		if ids[index], err = n.GetVersionID(snapshot, file); err == nil {
+			versions[index], err = n.readWholeVersion(ids[index])
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	if versions[0].hasSameAttributes(&versions[1]) {
+		return true, nil
+	}
+	currentPaths, currentErr := readSnapshot(n, ids[0], snapshotReader.listPaths)
+	targetPaths, targetErr := readSnapshot(n, ids[1], snapshotReader.listPaths)
+	slices.Sort(targetPaths)
+	return len(currentPaths) == int(versions[0].inode.LinkCount) && !slices.ContainsFunc(currentPaths, func(path string) bool {
+		_, isKept := slices.BinarySearch(targetPaths, path)
+		return !isKept
+	}), cmp.Or(currentErr, targetErr)
+}
+
+// hasSameAttributes compares what a restore sets, apart from the atime.
+func (v *inodeVersion) hasSameAttributes(other *inodeVersion) bool {
+	return v.inode.hasSamePermissions(&other.inode) && v.inode.ModifyTime == other.inode.ModifyTime && slices.Equal(v.xattrs, other.xattrs)
+}
+
+// RestrictDirectory leaves the live directory only the access that both it and version grant. It has entries of both until RestoreAttributes.
+func (n *Namespace) RestrictDirectory(directory, version object.FileID) error {
+	target, err := n.GetInode(version)
+	if err != nil {
+		return err
+	}
+	t, inode, err := n.lockInode(directory)
+	if err != nil {
+		return err
+	}
+	defer t.release()
+	if inode.hasSamePermissions(&target) {
+		return nil
+	}
+	inode.Mode = inode.Mode&target.Mode | (inode.Mode|target.Mode)&syscall.S_ISVTX
+	if inode.UID != target.UID || inode.GID != target.GID || inode.ACLs != target.ACLs {
+		inode.Mode &^= syscall.S_IRWXG | syscall.S_IRWXO
+		inode.ACLs, _ = inode.ACLs.ReplaceAccess(nil, inode.Mode)
+	}
+	if inode.UID != target.UID {
+		inode.UID = 0
+	}
+	inode.ChangeTime = n.Now()
+	t.markChanged(inode)
+	t.commit(nil, directory)
+	return nil
+}
+
+// GetLiveID returns the ID that version has or had in the live tree, or 0 if its snapshot has been deleted.
+func (n *Namespace) GetLiveID(version object.FileID) object.FileID {
+	if snapshot, file := n.snapshots.Load().resolveVersionID(version); snapshot != nil {
+		return file
+	}
+	return 0
 }
 
 // CreateCloneTarget returns an empty file without a name for the content of version. The
@@ -64,7 +134,7 @@ func (n *Namespace) RestoreName(location Location, version, file object.FileID) 
 	if file == 0 || file != target.fileID {
 		if file == 0 {
 			inode = t.insertInode(n.makeInode(newID, target.directory, &CreateRequest{Type: source.inode.Type, Device: source.inode.Device, SymlinkTarget: source.symlinkTarget}, 0))
-		} else if inode, err = t.addRestoredLink(file, target.directory); err != nil {
+		} else if inode, err = t.addRestoredLink(file, target.directory, &source.inode); err != nil {
 			return 0, 0, err
 		}
 		if orphan, err = t.replaceEntry(&target, inode); err != nil {
@@ -79,8 +149,8 @@ func (n *Namespace) RestoreName(location Location, version, file object.FileID) 
 	return inode.ID, orphan, nil
 }
 
-// addRestoredLink accounts for a new name of file in directory.
-func (t *transaction) addRestoredLink(file object.FileID, directory *Inode) (*Inode, error) {
+// addRestoredLink accounts for a new name of file in directory. The names of a version with several may be in different quotas.
+func (t *transaction) addRestoredLink(file object.FileID, directory, version *Inode) (*Inode, error) {
 	inode, err := t.getInode(file)
 	switch {
 	case err != nil:
@@ -92,7 +162,9 @@ func (t *transaction) addRestoredLink(file object.FileID, directory *Inode) (*In
 	case inode.LinkCount == 0:
 		return nil, syscall.ESTALE
 	default:
-		err = t.namespace.checkLinkQuota(inode, directory)
+		if err = t.namespace.checkLinkQuota(inode, directory); errors.Is(err, syscall.EXDEV) && version.LinkCount > 1 {
+			err = nil
+		}
 	}
 	inode.LinkCount++
 	return inode, err

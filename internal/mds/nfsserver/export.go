@@ -84,14 +84,6 @@ func getUnprivilegedAccess(inode *namespace.Inode) (access openstate.Share) {
 	return access
 }
 
-// isTakeover reports whether changes would make checkReclaimPermission refuse an open that inode may have now.
-func (c *compound) isTakeover(inode *namespace.Inode, changes namespace.Attributes) bool {
-	changed := *inode
-	changes.AssignPermissions(&changed)
-	return inode.Type == namespace.TypeRegular && getUnprivilegedAccess(inode)&^getUnprivilegedAccess(&changed) != 0 &&
-		c.credentials.CheckAttributes(inode, changes) == nil
-}
-
 // isReadOnly reports whether the export is read-only, or the current file is in a snapshot.
 func (c *compound) isReadOnly() bool {
 	return c.peer.access.IsReadOnly || namespace.IsInSnapshot(c.current.file)

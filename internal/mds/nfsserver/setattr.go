@@ -132,10 +132,9 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 	if changes.ChangesPermissions() {
 		defer c.layouts.AwaitCapture(namespace.TypedID{ID: file, Type: inode.Type})
 	}
-	if c.isTakeover(&inode, changes) {
-		// The first record is durable before the change. The second covers the opens during it.
-		c.opens.RecordOpens(file, getUnprivilegedAccess(&inode))
-		defer c.opens.RecordOpens(file, 0)
+	if changed := inode; changes.ChangesPermissions() && c.credentials.CheckAttributes(&inode, changes) == nil {
+		changes.AssignPermissions(&changed)
+		defer c.RecordTakeover(&inode, &changed)()
 	}
 	hasExplicitModifyTime := changes.ModifyTime != nil && changes.ModifyTime.IsExplicit
 	// The commit of an earlier write would clear a set-ID bit, and a later write under the same layout would keep it.

@@ -85,6 +85,9 @@ func (b *Backend) setInodeMirrorCount(id object.FileID, fileType namespace.FileT
 		inode.MirrorCount = count
 		return nil
 	}
+	if namespace.IsInSnapshot(id) {
+		return b.setRetainedMirrorCount(id, fileType, count)
+	}
 	if fileType == namespace.TypeDirectory {
 		_, err := b.Namespace.Update(id, nil, setCount)
 		return err
@@ -99,6 +102,30 @@ func (b *Backend) setInodeMirrorCount(id object.FileID, fileType namespace.FileT
 		})
 		return err
 	})
+}
+
+// errSharedContent means that a file in a snapshot has the mirrors of a live file.
+var errSharedContent = fmt.Errorf("%w: the file in the snapshot has the mirrors of the live file, so set the count of that one", admin.ErrBadRequest)
+
+// setRetainedMirrorCount is setInodeMirrorCount for a file in a snapshot. It changes no live file.
+func (b *Backend) setRetainedMirrorCount(version object.FileID, fileType namespace.FileType, count uint32) error {
+	if fileType == namespace.TypeDirectory {
+		return nil
+	}
+	content, err := b.Namespace.ResolveContent(version)
+	if errors.Is(err, syscall.EIO) {
+		return nil // Lost content has no mirrors.
+	} else if err != nil {
+		return err
+	}
+	inode, err := b.Namespace.GetInode(content)
+	switch {
+	case err != nil || inode.MirrorCount == count:
+		return err
+	case inode.LinkCount > 0:
+		return errSharedContent
+	}
+	return b.setInodeMirrorCount(content, fileType, count)
 }
 
 // SetChildMirrorCounts implements admin.Backend. It skips what is deleted meanwhile.
@@ -148,7 +175,7 @@ func (b *Backend) setChildMirrorCount(page *admin.ChildPage, id object.FileID, f
 	if !hasMirrorCount(fileType) {
 		return false, nil
 	}
-	if err := b.setInodeMirrorCount(id, fileType, count); errors.Is(err, syscall.ESTALE) {
+	if err := b.setInodeMirrorCount(id, fileType, count); errors.Is(err, syscall.ESTALE) || errors.Is(err, errSharedContent) {
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -70,6 +70,24 @@ func (t *mirrorTrust) PlanClone(size uint64) (ClonePlan, error) {
 	return plan, nil
 }
 
+// LeaveFullServers follows a failed clone. If the servers of all its sources are full, they may lack the space even for that, so
+// it moves the mirrors as a write would. It returns the refusal for a writer if no other server can take one.
+func (t *mirrorTrust) LeaveFullServers() error {
+	t.ObserveServers()
+	sources := t.selectWitnessedMirrors()
+	if len(sources) == 0 || slices.ContainsFunc(sources, func(mirror *Mirror) bool { return !t.placer.isOnFullServer(mirror) }) {
+		return nil
+	}
+	isMoving := false
+	for _, mirror := range sources {
+		isMoving = t.markLeaving(mirror, nil) || isMoving
+	}
+	if !isMoving {
+		return t.placer.explainShortage()
+	}
+	return nil
+}
+
 // StageClone records an object on each server of plan, and returns them. The file must be empty and have no intent.
 func (f *File) StageClone(plan ClonePlan) (staged []Location, _ error) {
 	if f.MayHaveUncommittedWrites() || f.HasUndecidedWrites || f.AwaitsCandidate() {

@@ -86,7 +86,7 @@ func (m *Manager) runCreation(request namespace.Snapshot) (namespace.Snapshot, e
 	case <-m.ctx.Done():
 		return namespace.Snapshot{}, context.Cause(m.ctx)
 	}
-	if err := checkCloneSupport(m.Registry.ListViews()); err != nil {
+	if err := cmp.Or(checkCloneSupport(m.Registry.ListViews()), m.checkMetadataSpace()); err != nil {
 		return namespace.Snapshot{}, err
 	}
 	if err := m.Files.LoadUncommittedFiles(); err != nil {
@@ -111,6 +111,13 @@ func (m *Manager) runCreation(request namespace.Snapshot) (namespace.Snapshot, e
 	}
 	m.AwaitInvalidations()
 	return snapshot, nil
+}
+
+func (m *Manager) checkMetadataSpace() error {
+	if m.IsMetadataFull.Load() {
+		return errors.New("the disks of the metadata servers are full")
+	}
+	return nil
 }
 
 // checkCloneSupport fails if an online server cannot clone, because the writers of its files would wait for its upgrade.

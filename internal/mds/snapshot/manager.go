@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -30,6 +31,12 @@ type Config struct {
 	ListUnrepairableFiles func() []object.FileID
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.
 	AwaitInvalidations func()
+	// DiscardClientCaches makes every mount ask again, as the start of auditing requires.
+	DiscardClientCaches func()
+	// RecordTakeover precedes a change of a file's permissions from those of before to those of after, and finish follows it.
+	RecordTakeover func(before, after *namespace.Inode) (finish func())
+	// IsMetadataFull is true while the members' disks have no space for new names.
+	IsMetadataFull *atomic.Bool
 	// Confirmed is closed once the metadata is known to be current.
 	Confirmed <-chan struct{}
 	Logger    *slog.Logger
@@ -68,7 +75,11 @@ func sendSignal(channel chan<- struct{}) {
 
 // DeleteSnapshot makes snapshot id unreadable, if it exists. Its space is freed in the background.
 func (m *Manager) DeleteSnapshot(id namespace.SnapshotID) error {
-	err := m.Namespace.DeleteSnapshot(id)
+	return m.finishDeletion(m.Namespace.DeleteSnapshot(id))
+}
+
+// finishDeletion returns err, the result of a snapshot's deletion.
+func (m *Manager) finishDeletion(err error) error {
 	sendSignal(m.collectionDue)
 	m.AwaitInvalidations()
 	return err

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -30,17 +29,9 @@ func (m *Manager) DiffSnapshots(ctx context.Context, oldID, newID namespace.Snap
 
 // haveSameContent reports whether two files are verified, and have equal digests.
 func (m *Manager) haveSameContent(first, second object.FileID) bool {
-	var statuses []object.Status
-	for _, file := range [...]object.FileID{first, second} {
-		// After an error, the files count as different.
-		_ = m.Layouts.UpdateFile(file, func(entry *filestate.Entry) error {
-			if entry.File.IsVerified() && !entry.File.HasIntent() {
-				statuses = append(statuses, object.Status{Length: entry.File.Length, Digest: entry.File.Digest})
-			}
-			return nil
-		})
-	}
-	return len(statuses) == 2 && statuses[0].HasSameContent(statuses[1])
+	firstContent, isFirstKnown := m.Layouts.GetVerifiedContent(m.ctx, first)
+	secondContent, isSecondKnown := m.Layouts.GetVerifiedContent(m.ctx, second)
+	return isFirstKnown && isSecondKnown && firstContent.HasSameContent(secondContent)
 }
 
 // restoredDirectory is a live directory, and its counterpart in the snapshot that is restored.
@@ -49,14 +40,16 @@ type restoredDirectory struct{ live, version object.FileID }
 // restoration is one RestoreSnapshot. It addresses files by their directories' IDs, so no symbolic link can lead it out of its tree.
 type restoration struct {
 	*Manager
-	ctx           context.Context
-	target        namespace.SnapshotID
-	reportFailure func(error)
-	clones        errgroup.Group
+	ctx             context.Context
+	current, target namespace.SnapshotID
+	reportFailure   func(error)
+	clones          errgroup.Group
 	// directoryByPath has each directory whose attributes or entries are changed, with its ancestors.
 	directoryByPath map[string]restoredDirectory
 	// linkedFileByID has the live file that stands for each restored file with several names.
 	linkedFileByID map[object.FileID]object.FileID
+	// replacedAuditRoots has the audited directories whose paths in the snapshot now have another audited directory.
+	replacedAuditRoots map[object.FileID]bool
 	// removedPaths go last, so that a renamed file can first get its old name back.
 	removedPaths []string
 	// skippedPrefix starts the paths below the latest directory that is removed or could not be created.
@@ -65,13 +58,22 @@ type restoration struct {
 
 // RestoreSnapshot applies to a live tree the differences from its snapshot current to its snapshot target. Each name changes
 // atomically, and the call can be repeated. It continues after a path has failed, and calls reportFailure serially for it.
+// No schedule deletes target from then on, until a restore of it has succeeded.
 func (m *Manager) RestoreSnapshot(ctx context.Context, current, target namespace.SnapshotID, reportFailure func(error)) (changeCount int, err error) {
+	if err := m.Namespace.SetSnapshotPinned(target, true); errors.Is(err, syscall.ENOENT) {
+		return 0, syscall.ESTALE
+	} else if err != nil {
+		return 0, err
+	}
 	var failureMutex sync.Mutex
+	var hasFailed bool
 	r := &restoration{
-		Manager: m, ctx: ctx, target: target, directoryByPath: map[string]restoredDirectory{}, linkedFileByID: map[object.FileID]object.FileID{},
+		Manager: m, ctx: ctx, current: current, target: target, directoryByPath: map[string]restoredDirectory{},
+		linkedFileByID: map[object.FileID]object.FileID{}, replacedAuditRoots: map[object.FileID]bool{},
 		reportFailure: func(err error) {
 			failureMutex.Lock()
 			defer failureMutex.Unlock()
+			hasFailed = true
 			reportFailure(err)
 		},
 	}
@@ -81,7 +83,7 @@ func (m *Manager) RestoreSnapshot(ctx context.Context, current, target namespace
 		if changeCount++; r.skippedPrefix == "" || !strings.HasPrefix(difference.Path, r.skippedPrefix) {
 			r.checkResult(difference.Path, r.applyDifference(difference))
 		}
-		return nil
+		return m.checkMetadataSpace()
 	})
 	if err := cmp.Or(err, r.clones.Wait()); err != nil {
 		return 0, err
@@ -93,10 +95,19 @@ func (m *Manager) RestoreSnapshot(ctx context.Context, current, target namespace
 		}
 		r.checkResult(removedPath, err)
 	}
+	if ctx.Err() != nil {
+		return 0, ctx.Err() // The directories may still have newer files, so they stay restricted.
+	}
 	for directoryPath, directory := range r.directoryByPath {
 		r.checkResult(directoryPath, m.Namespace.RestoreAttributes(directory.live, directory.version))
 	}
-	return changeCount, ctx.Err()
+	if hasFailed || ctx.Err() != nil {
+		return changeCount, ctx.Err()
+	}
+	if err := m.Namespace.SetSnapshotPinned(target, false); !errors.Is(err, syscall.ENOENT) {
+		return changeCount, err
+	}
+	return changeCount, nil
 }
 
 func (r *restoration) checkResult(filePath string, err error) {
@@ -123,9 +134,26 @@ func (r *restoration) findDirectory(directoryPath string) (directory restoredDir
 		directory, err = r.restoreDirectory(directoryPath)
 	}
 	if err == nil {
+		err = cmp.Or(r.Namespace.RestrictDirectory(directory.live, directory.version), r.restoreAuditing(directory))
+	}
+	if err == nil {
 		r.directoryByPath[directoryPath] = directory
 	}
 	return directory, err
+}
+
+// restoreAuditing makes directory the root of an audited tree, if it replaces one that was renamed since the snapshot.
+func (r *restoration) restoreAuditing(directory restoredDirectory) error {
+	original := r.Namespace.GetLiveID(directory.version)
+	if original == directory.live || !r.Namespace.GetAuditRoots()[original] {
+		return nil
+	}
+	if err := r.Namespace.SetAuditRoot(directory.live, true); err != nil {
+		return err
+	}
+	r.DiscardClientCaches()
+	r.replacedAuditRoots[original] = true
+	return nil
 }
 
 func (r *restoration) findRoot() (root restoredDirectory, err error) {
@@ -176,32 +204,38 @@ func (r *restoration) applyDifference(difference *namespace.Difference) error {
 	if err != nil {
 		return err
 	}
-	existing := r.linkedFileByID[file.ID]
-	// A special file has no content that could differ.
-	if existing == 0 && (len(difference.OldPaths) > 0 || file.Type != namespace.TypeRegular && file.ID == difference.Old.ID) {
-		existing = file.ID
+	version, err := r.Namespace.GetVersionID(r.target, file.ID)
+	if err != nil {
+		return err
 	}
+	if linked := r.linkedFileByID[file.ID]; linked != 0 {
+		_, err := r.restoreName(location, version, linked)
+		return err
+	}
+	// A special file has no content that could differ.
+	mayReuse := len(difference.OldPaths) > 0 || file.Type != namespace.TypeRegular && file.ID == difference.Old.ID
 	if file.LinkCount > 1 {
-		r.linkedFileByID[file.ID], err = r.restoreFile(location, file, existing)
+		r.linkedFileByID[file.ID], err = r.restoreFile(location, file, version, mayReuse)
 		return err
 	}
 	r.clones.Go(func() error {
-		_, err := r.restoreFile(location, file, existing)
+		_, err := r.restoreFile(location, file, version, mayReuse)
 		r.checkResult(difference.Path, err)
 		return nil
 	})
 	return nil
 }
 
-// restoreFile makes location refer to the live file existing, or to a new copy of file if that is 0 or no longer equal to it.
-func (r *restoration) restoreFile(location namespace.Location, file *namespace.Inode, existing object.FileID) (object.FileID, error) {
-	version, err := r.Namespace.GetVersionID(r.target, file.ID)
-	if err != nil {
-		return 0, err
+// restoreFile makes location refer to the live inode of file if mayReuse and its state allow that, and otherwise to a new copy of version.
+func (r *restoration) restoreFile(location namespace.Location, file *namespace.Inode, version object.FileID, mayReuse bool) (_ object.FileID, err error) {
+	if mayReuse {
+		if mayReuse, err = r.Namespace.CanRestoreInPlace(r.current, r.target, file.ID); err != nil {
+			return 0, err
+		}
 	}
-	if existing != 0 && (existing != file.ID || file.Type != namespace.TypeRegular || r.hasContentOf(existing, version)) {
-		if restored, err := r.restoreName(location, version, existing); !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.EXDEV) {
-			return restored, err
+	if mayReuse && (file.Type != namespace.TypeRegular || r.hasContentOf(file.ID, version)) {
+		if err := r.reuseFile(location, file, version); !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.EXDEV) {
+			return file.ID, err
 		}
 	}
 	if file.Type != namespace.TypeRegular {
@@ -215,6 +249,16 @@ func (r *restoration) restoreFile(location namespace.Location, file *namespace.I
 		return err
 	})
 	return restored, explainCloneError(err)
+}
+
+func (r *restoration) reuseFile(location namespace.Location, file *namespace.Inode, version object.FileID) error {
+	live, err := r.Namespace.GetInode(file.ID)
+	if err != nil {
+		return err
+	}
+	defer r.RecordTakeover(&live, file)()
+	_, err = r.restoreName(location, version, file.ID)
+	return err
 }
 
 // hasContentOf reports whether the live file still has the content of version, and no writer.
@@ -246,7 +290,7 @@ func (r *restoration) removeTree(location namespace.Location) error {
 	}
 	var result namespace.RemoveResult
 	if err == nil {
-		result, err = r.Namespace.Remove(superuser, location.Directory, location.Name, nil)
+		result, err = r.removeEntry(location, inode.ID)
 	}
 	if result.Orphan != 0 {
 		r.ReleaseFile(result.Orphan)
@@ -256,6 +300,22 @@ func (r *restoration) removeTree(location namespace.Location) error {
 		return nil
 	case errors.Is(err, syscall.ENOTEMPTY) && len(r.Namespace.ListTreeSnapshots(inode.ID)) > 0:
 		return fmt.Errorf("the directory %q has snapshots of its own, so it stays", location.Name)
+	case errors.Is(err, syscall.ENOTEMPTY) && r.Namespace.GetAuditRoots()[inode.ID]:
+		return fmt.Errorf("the directory %q is the root of an audited tree, so it stays", location.Name)
 	}
 	return err
+}
+
+// removeEntry removes location, which names file.
+func (r *restoration) removeEntry(location namespace.Location, file object.FileID) (result namespace.RemoveResult, err error) {
+	if r.replacedAuditRoots[file] {
+		if err := r.Namespace.SetAuditRoot(file, false); err != nil {
+			return result, err
+		}
+	}
+	result, err = r.Namespace.Remove(superuser, location.Directory, location.Name, nil)
+	if r.replacedAuditRoots[file] && result.Removed.ID != file {
+		err = errors.Join(err, r.Namespace.SetAuditRoot(file, true))
+	}
+	return result, err
 }

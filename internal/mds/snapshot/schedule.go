@@ -77,7 +77,7 @@ func (m *Manager) runSchedule(schedule namespace.SnapshotSchedule, now time.Time
 		m.Namespace.RemoveSnapshotSchedule(schedule.Directory)
 		return nil
 	}
-	scheduled := slices.DeleteFunc(m.Namespace.ListTreeSnapshots(schedule.Directory), func(snapshot namespace.Snapshot) bool { return snapshot.RequestID != 0 })
+	scheduled := slices.DeleteFunc(m.Namespace.ListTreeSnapshots(schedule.Directory), func(snapshot namespace.Snapshot) bool { return !snapshot.IsScheduled() })
 	if !slices.ContainsFunc(scheduled, func(snapshot namespace.Snapshot) bool {
 		return time.Unix(0, snapshot.CreationTime).Truncate(schedule.Interval).Equal(now.Truncate(schedule.Interval))
 	}) {
@@ -88,7 +88,7 @@ func (m *Manager) runSchedule(schedule namespace.SnapshotSchedule, now time.Time
 		scheduled = append(scheduled, created)
 	}
 	for _, expired := range scheduled[:max(0, len(scheduled)-int(schedule.KeptCount))] {
-		if err := m.DeleteSnapshot(expired.ID); err != nil {
+		if err := m.finishDeletion(m.Namespace.ExpireSnapshot(expired.ID)); err != nil {
 			return err
 		}
 	}
