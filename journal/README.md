@@ -414,6 +414,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Overlapping readers starved a write lock](readers-starve-write-lock.md)
 - [A refused read lock downgraded the caller's write lock](refused-lock-downgrades-held-lock.md)
 - [A restart after a close cost the next holder its lock](restart-after-close-loses-next-lock.md)
+- [A listing let a locked read end early](listing-lets-locked-read-end-early.md)
 
 </details>
 
@@ -513,6 +514,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A local truncate deadlocked with a short READ](truncates-on-two-hosts-block-reader.md)
 - [Truncates on two hosts give SIGBUS and EINTR](truncates-on-two-hosts-give-sigbus.md)
 - [`writev` tore appends, and `RWF_APPEND` by AIO overwrote them](vector-append-is-torn.md)
+- [Shutdown and Unlock returned before a pending push](shutdown-returns-before-push.md)
 
 </details>
 

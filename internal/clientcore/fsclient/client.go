@@ -141,7 +141,7 @@ func (c *Client) Shutdown(ctx context.Context) error {
 	for _, file := range c.files.listOpenFiles() {
 		group.Go(func() error {
 			file.beginClose()
-			return wrapPathError("close", file.name, file.awaitClose(ctx))
+			return wrapPathError("close", file.name, file.awaitCloseAndPushes(ctx))
 		})
 	}
 	err := group.Wait()

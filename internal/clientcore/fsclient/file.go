@@ -45,6 +45,8 @@ type File struct {
 	hasReportedEOF bool
 	// attributesAtLock came with the latest lock. It is nil if they were delayed or have been used.
 	attributesAtLock *Attributes
+	// invalidationCountAtLock is the fileState.invalidationCount that attributesAtLock satisfies.
+	invalidationCountAtLock uint64
 	// A closing File sends CLOSE once the writes through closeAfter are written.
 	isClosing, wasCloseSent, isClosed bool
 	closeAfter                        writeback.Sequence
@@ -294,11 +296,14 @@ func (f *File) CloseContext(ctx context.Context) error {
 	if !f.beginClose() {
 		return f.wrapError("close", fs.ErrClosed)
 	}
-	err := f.awaitClose(ctx)
-	if err == nil && f.isWritable() {
-		err = f.state.awaitPushes(ctx)
+	return f.wrapError("close", f.awaitCloseAndPushes(ctx))
+}
+
+func (f *File) awaitCloseAndPushes(ctx context.Context) error {
+	if err := f.awaitClose(ctx); err != nil || !f.isWritable() {
+		return err
 	}
-	return f.wrapError("close", err)
+	return f.state.awaitPushes(ctx)
 }
 
 // CloseInBackground is Close without the wait. A failure to save is only logged.

@@ -32,10 +32,12 @@ type fileState struct {
 	opens     []*File
 	isRemoved bool
 
-	// version is the newest that the server has reported. validatedAt is the time
-	// of the last report, and zero if the next read must ask again.
+	// version is the newest that the server has reported. validatedAt is the time of the last report.
 	version     fileVersion
 	validatedAt time.Time
+	// invalidationCount counts the calls of invalidate. Until revalidatedCount equals it, each read must ask again,
+	// because any other report may answer a request from before the invalidation.
+	invalidationCount, revalidatedCount uint64
 	// remoteChange is the change attribute of the latest version in which another client may have changed the data.
 	remoteChange uint64
 	// wereAttributesRead means that an open or a stat has followed the latest commit.
@@ -180,7 +182,7 @@ func (s *fileState) mergeAttributes(attributes *Attributes) {
 // invalidate makes the next read fetch the size and the data again.
 func (s *fileState) invalidate() {
 	s.dataGeneration++
-	s.validatedAt = time.Time{}
+	s.invalidationCount++
 }
 
 // revalidate fetches the file's attributes. It releases the mutex meanwhile.
@@ -190,9 +192,13 @@ func (s *fileState) revalidate(ctx context.Context) error {
 		// The offset of an append must not depend on the clocks, as the cache's lease does.
 		getAttributes = s.client.fetchAttributes
 	}
+	invalidationCount := s.invalidationCount
 	s.mutex.Unlock()
-	defer s.mutex.Lock()
 	_, err := getAttributes(ctx, s.handle)
+	s.mutex.Lock()
+	if err == nil {
+		s.revalidatedCount = max(s.revalidatedCount, invalidationCount)
+	}
 	return err
 }
 

@@ -291,7 +291,13 @@ func (f *File) changeLocks(ctx context.Context, call *lockCall, lock Lock, reque
 	f.origin = openOrigin{}
 	// The next holder must see the writes made under a lock that is released or downgraded.
 	if s.isLocked(lock) {
-		if err := s.saveAndWait(ctx); err != nil {
+		err := s.saveAndWait(ctx)
+		if err == nil && s.remindedChange.Load() != 0 {
+			s.mutex.Unlock()
+			err = s.awaitPushes(ctx)
+			s.mutex.Lock()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -464,7 +470,7 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 			s.invalidate()
 			f.attributesAtLock = nil
 			if compound.Status == nfs4.OK {
-				f.attributesAtLock = new(decodeAttributes(&attributes.Attributes))
+				f.attributesAtLock, f.invalidationCountAtLock = new(decodeAttributes(&attributes.Attributes)), s.invalidationCount
 			}
 		},
 	})
@@ -478,7 +484,7 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 // that was taken through f. The first call after a lock usually needs no request.
 func (f *File) GetAttributesAtLock(ctx context.Context) (Attributes, error) {
 	f.state.mutex.Lock()
-	received := f.attributesAtLock
+	received, invalidationCount := f.attributesAtLock, f.invalidationCountAtLock
 	f.attributesAtLock = nil
 	f.state.mutex.Unlock()
 	if received == nil {
@@ -487,6 +493,9 @@ func (f *File) GetAttributesAtLock(ctx context.Context) (Attributes, error) {
 		return attributes, f.wrapError("stat", err)
 	}
 	err := f.state.client.mergeValidLog(ctx, received)
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	f.state.revalidatedCount = max(f.state.revalidatedCount, invalidationCount)
 	return *received, f.wrapError("stat", err)
 }
 

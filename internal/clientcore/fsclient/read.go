@@ -99,7 +99,7 @@ func (f *File) beginRead(ctx context.Context, offset uint64, minimumCount int) (
 	isAtEnd := exceedsSize()
 	writable := s.layouts.getUsable(nfs4.IOModeReadWrite)
 	isSizeExact := writable != nil && writable.isSizeKnown
-	if s.validatedAt.IsZero() || (isAtEnd && !isSizeExact && (f.hasReportedEOF || s.client.cache != nil || time.Since(s.validatedAt) > sizeLifetime)) {
+	if s.validatedAt.IsZero() || s.revalidatedCount != s.invalidationCount || (isAtEnd && !isSizeExact && (f.hasReportedEOF || s.client.cache != nil || time.Since(s.validatedAt) > sizeLifetime)) {
 		if err := s.revalidate(ctx); err != nil {
 			return readView{}, err
 		}
