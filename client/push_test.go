@@ -103,7 +103,7 @@ func TestTruncateThatOvertakesCommitReplyKeepsItsSize(t *testing.T) {
 type allocatingKernel struct{ pushHandler }
 
 func (allocatingKernel) HandlePush(_ context.Context, version coherence.FileVersion) bool {
-	return version.Kind == coherence.PushChange || version.Kind == coherence.PushConfirmation
+	return version.Kind == coherence.PushChange || version.Kind == coherence.PushConfirmation || version.Kind == coherence.PushStrictConfirmation
 }
 
 func TestAllocationDoesNotWaitForAnotherHostsAllocation(t *testing.T) {

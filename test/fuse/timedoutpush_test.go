@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -18,7 +19,7 @@ import (
 // allocationBlocker keeps the push of an allocation pending until isReleased is set.
 type allocationBlocker struct {
 	truncateBlocker
-	isBlocking, hasSeenRelease atomic.Bool
+	isBlocking atomic.Bool
 }
 
 func (b *allocationBlocker) HandlePush(_ context.Context, version coherence.FileVersion) (isPending bool) {
@@ -26,13 +27,11 @@ func (b *allocationBlocker) HandlePush(_ context.Context, version coherence.File
 		return version.Kind == coherence.PushChange
 	}
 	b.isBlocking.Store(true)
-	isReleased := b.isReleased.Load()
-	b.hasSeenRelease.Store(isReleased)
-	return !isReleased
+	return !b.isReleased.Load()
 }
 
-// This requires the present result of a known issue. The push needs the inode's lock, which the fallocate holds while it waits for a third host.
-func TestTimedOutPushLetsTransferMissASave(t *testing.T) {
+// The push needs the inode's lock, which the fallocate holds while it waits for a third host.
+func TestSaveWaitsForPushThatHasTimedOut(t *testing.T) {
 	const original, appended = "original,", "appended"
 	c := startCluster(t, clustertest.Options{})
 	writeFile(t, c.getPath(1, "file"), original)
@@ -53,14 +52,12 @@ func TestTimedOutPushLetsTransferMissASave(t *testing.T) {
 		return unix.Fallocate(int(file.Fd()), 0, 0, 1)
 	})
 	waitUntil(t, "the allocation waits for its push", func() bool { return blocker.isBlocking.Load() || hasAllocated.Load() })
+	// Only a save that returns too early is followed by a transfer before the release.
+	defer time.AfterFunc(coherence.PushLeaseDuration+2*time.Second, func() { blocker.isReleased.Store(true) }).Stop()
 	_, err := appender.WriteString(appended)
 	require.NoError(t, errors.Join(err, appender.Sync()))
 	transferred := transferContent()
 	blocker.isReleased.Store(true)
 	require.NoError(t, allocation.Wait())
-	if !blocker.hasSeenRelease.Load() {
-		t.Skip("overload has delayed the blocker's answers, so the MDS has stopped waiting for it")
-	}
-	require.Equal(t, original, transferred)
-	waitUntil(t, "a transfer has the append", func() bool { return transferContent() == original+appended })
+	require.Equal(t, original+appended, transferred)
 }

@@ -40,12 +40,13 @@ type Guard struct {
 	freeSlots []*slot
 }
 
-// Start starts the guard of connection, and starts it again whenever it is killed.
-func Start(connection *fusedevice.Connection, logger *slog.Logger) (*Guard, error) {
+// Start starts the guard of connection, which is mounted as device, and starts it again whenever it is killed.
+func Start(connection *fusedevice.Connection, device uint64, logger *slog.Logger) (*Guard, error) {
 	g := &Guard{exited: make(chan struct{})}
 	var command *exec.Cmd
 	err := g.openFiles(connection)
 	if err == nil {
+		g.memory.device.Store(device)
 		command, err = g.startProcess()
 	}
 	if err != nil {
@@ -101,7 +102,7 @@ func (g *Guard) startProcess() (*exec.Cmd, error) {
 	return command, command.Start()
 }
 
-// Close makes the guard revoke all files and exit. The mount must have stopped serving, because the guard refuses all requests meanwhile.
+// Close makes the guard revoke all files and exit. It ends the lease for good. The guard refuses the requests that it reads meanwhile.
 func (g *Guard) Close() {
 	g.isClosed.Store(true)
 	_ = g.wakeups.Close() // The bytes have no meaning.
@@ -120,8 +121,22 @@ func (g *Guard) wakeProcess() {
 
 // ExtendLease takes the age of the latest accepted renewal. Its calls must not overlap.
 func (g *Guard) ExtendLease(leaseAge time.Duration) {
-	if leaseAge < fileLeaseDuration {
-		g.memory.leaseStart.Store(max(g.memory.leaseStart.Load(), int64(readClock()-leaseAge)))
+	if leaseAge >= fileLeaseDuration {
+		return
+	}
+	leaseStart := readClock() - leaseAge
+	if !g.HasLease() {
+		// A guard that was stopped too has not seen the end of the lease.
+		g.memory.visitSlots(g.expireSlot)
+	}
+	g.memory.leaseStart.Store(max(g.memory.leaseStart.Load(), int64(leaseStart)))
+}
+
+func (g *Guard) expireSlot(s *slot, generation uint64, _ slotPhase) {
+	if s.changePhase(generation, phaseArmed, phaseExpired) {
+		s.getFence(generation).Store(1)
+		g.memory.revocationCount.Add(1)
+		g.wakeProcess()
 	}
 }
 
@@ -129,7 +144,10 @@ func (g *Guard) ExtendLease(leaseAge time.Duration) {
 func (g *Guard) GetLeaseAge() time.Duration { return g.memory.getLeaseAge() }
 
 // HasLease reports whether a file that is armed now stays so.
-func (g *Guard) HasLease() bool { return g.GetLeaseAge() < fileLeaseDuration }
+func (g *Guard) HasLease() bool { return g.GetLeaseAge() < fileLeaseDuration && !g.IsClosed() }
+
+// IsClosed reports whether Close has been called.
+func (g *Guard) IsClosed() bool { return g.isClosed.Load() }
 
 // CountRevocations rises after GetFence has begun to return nil for a file.
 func (g *Guard) CountRevocations() uint64 { return g.memory.revocationCount.Load() }
@@ -140,8 +158,8 @@ type File struct {
 	slot  *slot
 }
 
-// AddFile guards a node with ScopePages. It returns ENFILE if too many are guarded.
-func (g *Guard) AddFile(nodeID, validSize uint64) (*File, error) {
+// AddFile guards a node. It returns ENFILE if too many are guarded.
+func (g *Guard) AddFile(nodeID, validSize uint64, scope Scope) (*File, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	f := &File{guard: g}
@@ -154,7 +172,7 @@ func (g *Guard) AddFile(nodeID, validSize uint64) (*File, error) {
 	}
 	f.slot.nodeID.Store(nodeID)
 	f.SetValidSize(validSize)
-	f.SetScope(ScopePages)
+	f.SetScope(scope)
 	f.Rearm()
 	return f, nil
 }
@@ -206,20 +224,18 @@ func (f *File) startGeneration(phase slotPhase) (wasRaised bool) {
 	}
 }
 
-// StartRevocation revokes the file although the lease has not ended. awaitEnd is false if ctx, Rearm or Release has ended the revocation first.
+// StartRevocation revokes the file although the lease has not ended. awaitEnd is false if ctx, Rearm or Release has ended the revocation first,
+// or if its scope has kept the pages.
 func (f *File) StartRevocation() (awaitEnd func(context.Context) bool) {
 	revoked := f.slot
 	generation := revoked.loadState().getGeneration()
-	if revoked.changePhase(generation, phaseArmed, phaseExpired) {
-		revoked.getFence(generation).Store(1)
-		f.guard.wakeProcess()
-	}
+	f.guard.expireSlot(revoked, generation, phaseArmed)
 	return func(ctx context.Context) bool {
 		for revoked.revokedGeneration.Load() < generation {
 			if revoked.loadState().getGeneration() != generation || !contexttime.Sleep(ctx, pollInterval) {
 				return false
 			}
 		}
-		return true
+		return revoked.keptGeneration.Load() < generation
 	}
 }

@@ -26,7 +26,7 @@ const (
 	fenceCount = 8
 )
 
-// Scope is what a revocation of a file changes.
+// Scope is what a revocation of a file changes. At the end of the mount, each file has ScopePagesAndSize.
 type Scope uint32
 
 const (
@@ -34,7 +34,16 @@ const (
 	ScopePages Scope = iota
 	// ScopePagesAndSize also raises the size to RevokedSize.
 	ScopePagesAndSize
+	// ScopeCleanPages is ScopePages if no mapping has a dirty page of the file, and otherwise ScopeFence.
+	ScopeCleanPages
+	// ScopeCleanPagesAndSize is ScopePagesAndSize if the file has no writable shared mapping, and otherwise ScopeCleanPages.
+	ScopeCleanPagesAndSize
+	// ScopeFence only sets the fence.
+	ScopeFence
 )
+
+// MayRaiseSize reports whether a revocation with s can raise the size.
+func (s Scope) MayRaiseSize() bool { return s == ScopePagesAndSize || s == ScopeCleanPagesAndSize }
 
 // slotPhase is the step of a revocation. Only the mount leaves phaseFree, or enters phaseArmed.
 type slotPhase uint8
@@ -71,10 +80,10 @@ type slot struct {
 	nodeID atomic.Uint64
 	// validSize is an offset before which no page has zeros in place of bytes beyond the kernel's size.
 	validSize atomic.Uint64
-	// revokedGeneration is the latest generation whose revocation is complete.
-	revokedGeneration atomic.Uint64
-	scope             atomic.Uint32
-	fences            [fenceCount]atomic.Uint32
+	// revokedGeneration is the latest generation whose revocation is complete, and keptGeneration the latest in which that has kept the pages.
+	revokedGeneration, keptGeneration atomic.Uint64
+	scope                             atomic.Uint32
+	fences                            [fenceCount]atomic.Uint32
 }
 
 // getRevokedSize exceeds every real size, so that a transfer at any offset sends a READ.
@@ -94,6 +103,8 @@ func (s *slot) getFence(generation uint64) *atomic.Uint32 { return &s.fences[gen
 
 // sharedMemory has no lock, because either process can stop at any instruction.
 type sharedMemory struct {
+	// device is that of the mount.
+	device atomic.Uint64
 	// leaseStart is the result of readClock at which the latest accepted renewal was sent.
 	leaseStart atomic.Int64
 	// revocationCount rises after a slot has left phaseArmed for a revocation.
@@ -106,6 +117,13 @@ type sharedMemory struct {
 func mapSharedMemory(file *os.File) (*sharedMemory, error) {
 	address, err := unix.MmapPtr(int(file.Fd()), 0, nil, unsafe.Sizeof(sharedMemory{}), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return (*sharedMemory)(address), os.NewSyscallError("mmap", err)
+}
+
+func (m *sharedMemory) visitSlots(visit func(*slot, uint64, slotPhase)) {
+	for index := range m.slotCount.Load() {
+		state := m.slots[index].loadState()
+		visit(&m.slots[index], state.getGeneration(), state.getPhase())
+	}
 }
 
 func (m *sharedMemory) getLeaseAge() time.Duration {

@@ -47,6 +47,8 @@ type revoker struct {
 	dropTokens chan struct{}
 	// tasks includes the drops that sleep. The process cannot exit before they end.
 	tasks sync.WaitGroup
+	// hasMountEnded gives each file ScopePagesAndSize, because no write or store can be saved any more.
+	hasMountEnded atomic.Bool
 }
 
 func runGuard(device, memoryFile, input *os.File) error {
@@ -76,6 +78,8 @@ func runGuard(device, memoryFile, input *os.File) error {
 	}
 	// The kernel would serve its pages for ever. Only the refusal of a READ unlocks a page.
 	go connection.RefuseRequests()
+	r.hasMountEnded.Store(true)
+	r.resumeRevocations()
 	r.revokeFiles(true)
 	r.tasks.Wait()
 	return nil
@@ -94,54 +98,81 @@ func (r *revoker) revokeExpired(wasWoken bool) time.Duration {
 	return min(remaining, maxSleepDuration)
 }
 
-func (r *revoker) visitSlots(visit func(*slot, uint64, slotPhase)) {
-	for index := range r.memory.slotCount.Load() {
-		state := r.memory.slots[index].loadState()
-		visit(&r.memory.slots[index], state.getGeneration(), state.getPhase())
-	}
-}
-
-// resumeRevocations completes those of a guard that was killed.
+// resumeRevocations completes those of a guard that was killed, or those whose scope has grown.
 func (r *revoker) resumeRevocations() {
-	r.visitSlots(func(s *slot, generation uint64, phase slotPhase) {
+	findState := r.newMappingSearch()
+	r.memory.visitSlots(func(s *slot, generation uint64, phase slotPhase) {
 		if phase == phaseRaising {
 			r.raiseSize(s, generation)
 		}
 		if phase >= phaseDropping {
-			r.tasks.Go(func() { r.revokeFile(s, generation) })
+			r.tasks.Go(func() { r.revokeFile(s, generation, findState) })
 		}
 	})
 }
 
 func (r *revoker) revokeFiles(includesArmed bool) {
-	r.visitSlots(func(s *slot, generation uint64, phase slotPhase) {
+	findState := r.newMappingSearch()
+	r.memory.visitSlots(func(s *slot, generation uint64, phase slotPhase) {
 		if (phase == phaseExpired || phase == phaseArmed && includesArmed) && s.changePhase(generation, phase, phaseDropping) {
-			r.tasks.Go(func() { r.revokeFile(s, generation) })
+			r.tasks.Go(func() { r.revokeFile(s, generation, findState) })
 		}
 	})
 }
 
+// newMappingSearch returns a function whose calls share one search.
+func (r *revoker) newMappingSearch() (findState func(nodeID uint64) mappingState) {
+	search := sync.OnceValues(func() (map[uint64]mappingState, error) { return findMappingStates(r.memory.device.Load()) })
+	return func(nodeID uint64) mappingState {
+		stateByInode, err := search()
+		if err != nil {
+			return mappingDirty
+		}
+		return stateByInode[nodeID]
+	}
+}
+
+func (r *revoker) getScope(s *slot) Scope {
+	if r.hasMountEnded.Load() {
+		return ScopePagesAndSize
+	}
+	return Scope(s.scope.Load())
+}
+
 // revokeFile makes each access to a file send a READ. The raise would expose the zeros after the end of
 // the last page, so it follows the drop of that page, and the fence keeps the mount from filling it again.
-func (r *revoker) revokeFile(s *slot, generation uint64) {
+func (r *revoker) revokeFile(s *slot, generation uint64, findState func(nodeID uint64) mappingState) {
 	s.getFence(generation).Store(1)
 	r.memory.revocationCount.Add(1)
-	// If the mount reuses the slot meanwhile, another file merely loses pages.
-	nodeID, tailIndex := s.nodeID.Load(), s.validSize.Load()/pageSize
+	markRevoked := func() { s.revokedGeneration.Store(max(generation, s.revokedGeneration.Load())) }
+	nodeID, scope, mapping := s.nodeID.Load(), r.getScope(s), mappingReadOnly
+	if scope == ScopeCleanPages || scope == ScopeCleanPagesAndSize {
+		// During the search, the mount can rearm the file, or reuse the slot.
+		if mapping = findState(nodeID); s.loadState().getGeneration() != generation {
+			return
+		}
+	}
+	if scope == ScopeFence || mapping == mappingDirty {
+		s.keptGeneration.Store(max(generation, s.keptGeneration.Load()))
+		markRevoked()
+		return
+	}
+	tailIndex := s.validSize.Load() / pageSize
 	var drops sync.WaitGroup
 	drops.Go(func() { r.dropPages(nodeID, 0, tailIndex) })
 	r.dropPages(nodeID, tailIndex, tailIndex+1)
 	r.dropPages(nodeID, tailIndex+1, RevokedSize/pageSize)
-	if s.changePhase(generation, phaseDropping, phaseRaising) {
+	// The reply that lowers the size again drops all pages, also those that a direct read has pinned by then.
+	if mapping == mappingReadOnly && s.changePhase(generation, phaseDropping, phaseRaising) {
 		r.raiseSize(s, generation)
 	}
 	drops.Wait()
-	s.revokedGeneration.Store(max(generation, s.revokedGeneration.Load()))
+	markRevoked()
 }
 
 // raiseSize ends phaseRaising.
 func (r *revoker) raiseSize(s *slot, generation uint64) {
-	if Scope(s.scope.Load()) != ScopePagesAndSize {
+	if !r.getScope(s).MayRaiseSize() {
 		s.changePhase(generation, phaseRaising, phaseDropping)
 		return
 	}

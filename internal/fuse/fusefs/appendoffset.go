@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
@@ -65,22 +64,22 @@ func (fs *fileSystem) checkWriteMode(ctx context.Context, open *openFile, in *fu
 	case call.isAppend:
 		return fs.checkUntracedAppend(ctx, open.node, in.Offset)
 	default:
-		return fs.checkUntracedWrite(ctx, open, in.Offset, int(in.Size))
+		return fs.checkUntracedWrite(ctx, open, in.Offset)
 	}
 }
 
 // checkUntracedWrite takes a WRITE without O_APPEND that is not at the end of the file. It may be an RWF_APPEND that another
-// host's append has overtaken. Filling a hole counts as a plain write, because ordinary programs race in that, and it overwrites no data.
+// host's append has overtaken. That one can consist of zeros, so it does not matter what the write would replace.
 //
 // Most callers repeat a call after EINTR. Once the kernel has the new size, the offset of the repetition tells its mode.
-func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, offset uint64, length int) error {
+func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, offset uint64) error {
 	sizes := open.node.pages.getSizes()
 	if !sizes.mayBeAppendOffset(offset) {
 		return nil
 	}
-	replaced, err := open.file.ReadForWrite(ctx, offset, length)
-	isAtTruncatedEnd := open.node.hasSkippedTruncate.Load() && offset == sizes.max && offset > open.file.GetKnownSize()
-	if err != nil || !isAtTruncatedEnd && !slices.ContainsFunc(replaced, func(value byte) bool { return value != 0 }) {
+	fileSize, err := open.file.GetSizeForWrite(ctx)
+	isAtTruncatedEnd := open.node.hasSkippedTruncate.Load() && offset == sizes.max && offset > fileSize
+	if err != nil || !isAtTruncatedEnd && offset >= fileSize {
 		return err
 	}
 	if open.refusalTime.CompareAndSwap(0, time.Now().UnixNano()) {

@@ -28,7 +28,7 @@ func (fs *fileSystem) restoreIdleFiles(ctx context.Context) {
 		var restores errgroup.Group
 		restores.SetLimit(maxConcurrentRestoreCount)
 		for _, value := range fs.openByID.Range {
-			if open, isFile := value.(*openFile); isFile && open.node.pages.mayHaveRevokedSize() {
+			if open, isFile := value.(*openFile); isFile && open.node.pages.needsRestore() {
 				restores.Go(func() error { return fs.restoreSize(ctx, open.node) })
 			}
 		}
@@ -38,9 +38,16 @@ func (fs *fileSystem) restoreIdleFiles(ctx context.Context) {
 	}
 }
 
-func (p *pageContents) mayHaveRevokedSize() bool {
-	_, _, isRevoked := p.getFence()
-	return isRevoked || p.getSizes().max >= cacheguard.RevokedSize
+func (p *pageContents) needsRestore() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.mayHaveMissedPush || p.isRevoked() || p.sizes.max >= cacheguard.RevokedSize
+}
+
+func (p *pageContents) setMissedPush(mayHaveMissedPush bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.mayHaveMissedPush = mayHaveMissedPush
 }
 
 // restoreSize returns an error only after a timeout, which keeps a file with a silent writer from blocking the others.
@@ -48,8 +55,15 @@ func (p *pageContents) mayHaveRevokedSize() bool {
 func (fs *fileSystem) restoreSize(ctx context.Context, n *node) error {
 	ctx, cancel := context.WithTimeout(withCallerKind(ctx, lacksInodeLock), renewalAge)
 	defer cancel()
-	if _, err := fs.restoreFile(ctx, n); err == nil && fs.undoRevokedSize(ctx, n) == nil {
-		_ = fs.revalidate(ctx, n) // The lowering reply omits the bytes that were appended meanwhile.
+	if _, err := fs.restoreFile(ctx, n); err == nil {
+		n.pages.setMissedPush(false)
+		// The revocation can have kept the pages and the size, and the lowering reply omits the bytes that were appended meanwhile.
+		if _, err := fs.client.GetAttributes(ctx, n.handle); err == nil && fs.undoRevokedSize(ctx, n) == nil {
+			_ = errors.Join(fs.revalidate(ctx, n), fs.publishTruncate(ctx, n))
+		}
+	}
+	if ctx.Err() != nil {
+		n.pages.setMissedPush(true)
 	}
 	return ctx.Err()
 }

@@ -12,6 +12,13 @@ import (
 
 const capabilityXattrName = "security.capability"
 
+// expectChanges ends mayOnlyBeMapped. It belongs to a request under the inode's lock, from which the gate of a truncate that is already announced borrows that lock.
+func (fs *fileSystem) expectChanges(n *node) {
+	if n.readWriterCount.Load() > 0 {
+		fs.updateGate(n, func(*truncateGate) { n.isWriteExpected.Store(true) })
+	}
+}
+
 // prepareFirstWrite does nothing for an untraced caller, because getxattr(2) sends the same request without the lock.
 func (fs *fileSystem) prepareFirstWrite(interrupted <-chan struct{}, header *fuse.InHeader) error {
 	n := fs.nodes.get(header.NodeId)
@@ -22,8 +29,7 @@ func (fs *fileSystem) prepareFirstWrite(interrupted <-chan struct{}, header *fus
 	defer end()
 	n.beginHold(preparingHolder)
 	defer fs.endHold(n)
-	// The gate of a truncate that is already announced borrows the lock from this request.
-	fs.updateGate(n, func(*truncateGate) { n.isWriteExpected.Store(true) })
+	fs.expectChanges(n)
 	if err := n.awaitAnnouncedTruncates(ctx, preparingHolder, copyingHolder); err != nil {
 		return err
 	}

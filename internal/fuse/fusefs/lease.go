@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/cacheguard"
@@ -27,8 +28,9 @@ type leaseGuard interface {
 	GetLeaseAge() time.Duration
 	HasLease() bool
 	CountRevocations() uint64
-	AddFile(nodeID, validSize uint64) (*cacheguard.File, error)
+	AddFile(nodeID, validSize uint64, scope cacheguard.Scope) (*cacheguard.File, error)
 	Close()
+	IsClosed() bool
 }
 
 // ExtendLease implements fsclient.KernelCache.
@@ -74,33 +76,55 @@ func startStallTimer(checkOutage func() bool, handleStall func()) (stop func() b
 	}
 }
 
-// updateGuard follows each change of n.opens.
-//
-// A file that is open with O_RDWR is not guarded, because a drop loses the data of a direct read into its mapping. The size of
-// any other with a writer is not raised, because it is the offset of an append. A running program excludes the writers.
+// chooseGuardScope requires opensMutex. The size of a file with a writer is not raised, because it is the offset of an append.
+// A drop loses the data of a direct read into a mapping.
+func (n *node) chooseGuardScope() cacheguard.Scope {
+	isMappable := slices.ContainsFunc(n.opens, (*openFile).canDirtyPages)
+	mayAppend := slices.ContainsFunc(n.opens, func(open *openFile) bool {
+		return !open.isReadable || open.isAppender.Load() || open.hasCalledWrite.Load()
+	})
+	switch {
+	case slices.ContainsFunc(n.opens, func(open *openFile) bool { return open.mayHaveHiddenMapping }):
+		return cacheguard.ScopeFence
+	case isMappable && mayAppend:
+		return cacheguard.ScopeCleanPages
+	case isMappable:
+		return cacheguard.ScopeCleanPagesAndSize
+	case mayAppend:
+		return cacheguard.ScopePages
+	}
+	return cacheguard.ScopePagesAndSize
+}
+
+// updateGuard follows each change of n.opens. A running program needs no guard, because it excludes the writers.
 func (fs *fileSystem) updateGuard(n *node) (err error) {
 	n.opensMutex.Lock()
 	defer n.opensMutex.Unlock()
-	needsGuard := slices.ContainsFunc(n.opens, func(open *openFile) bool { return open.isReadable && !open.isExecution }) &&
-		!slices.ContainsFunc(n.opens, (*openFile).canDirtyPages)
+	needsGuard, scope := slices.ContainsFunc(n.opens, func(open *openFile) bool { return open.isReadable && !open.isExecution }), n.chooseGuardScope()
 	p := &n.pages
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.guarded != nil && !needsGuard {
+	if p.guarded != nil {
+		p.guarded.SetScope(scope)
+	}
+	if p.guarded != nil && (!needsGuard || scope != p.guardScope && p.isRevoked()) {
+		// Without a lease, the new scope gets a revocation of its own.
+		p.mayHaveMissedPush = p.mayHaveMissedPush || p.isRevoked()
 		p.recordRevocation(p.guarded.Release())
 		p.guarded = nil
-	} else if p.guarded == nil && needsGuard {
-		p.guarded, err = fs.guard.AddFile(n.id, p.sizes.valid)
 	}
-	if p.guarded == nil {
-		return err
+	if p.guarded == nil && needsGuard {
+		p.guarded, err = fs.guard.AddFile(n.id, p.sizes.valid, scope)
 	}
-	if slices.ContainsFunc(n.opens, func(open *openFile) bool { return open.isWritable }) {
-		p.guarded.SetScope(cacheguard.ScopePages)
-	} else {
-		p.guarded.SetScope(cacheguard.ScopePagesAndSize)
+	p.guardScope = scope
+	return err
+}
+
+// tryUpdateGuard is updateGuard for a request that must not fail.
+func (fs *fileSystem) tryUpdateGuard(n *node) {
+	if err := fs.updateGuard(n); err != nil {
+		fs.logger.Warn("transfers can miss a change during a cutoff", "file", n.id, "error", err)
 	}
-	return nil
 }
 
 // recordRevocation requires the mutex. The child that lowers the size again must not give the kernel the old one.
@@ -118,6 +142,9 @@ func (p *pageContents) setValidSize(size uint64) {
 	}
 }
 
+// isRevoked requires the mutex.
+func (p *pageContents) isRevoked() bool { return p.guarded != nil && p.guarded.GetFence() == nil }
+
 // getFence returns nil unless the file is guarded and not revoked.
 func (p *pageContents) getFence() (fence *atomic.Uint32, revocationCount uint64, isRevoked bool) {
 	p.mutex.Lock()
@@ -128,16 +155,17 @@ func (p *pageContents) getFence() (fence *atomic.Uint32, revocationCount uint64,
 	return fence, p.revocationCount, p.guarded != nil && fence == nil
 }
 
-// rearmGuard does nothing if revokeFile has run since getFence returned revocationCount.
+// rearmGuard does nothing if revokeFile is running, or has run since getFence returned revocationCount.
 func (p *pageContents) rearmGuard(revocationCount uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.guarded != nil && p.guarded.GetFence() == nil && p.revocationCount == revocationCount {
+	if p.isRevoked() && p.revocationCount == revocationCount && p.activeRevocationCount == 0 {
+		p.mayHaveMissedPush = true
 		p.recordRevocation(p.guarded.Rearm())
 	}
 }
 
-// revokeFile replaces a push that takes too long. It reports whether the guard has revoked the file.
+// revokeFile replaces a push that takes too long. It reports whether the guard has dropped the pages.
 func (p *pageContents) revokeFile(ctx context.Context) bool {
 	p.mutex.Lock()
 	if p.guarded == nil {
@@ -145,8 +173,14 @@ func (p *pageContents) revokeFile(ctx context.Context) bool {
 		return false
 	}
 	p.revocationCount++
+	p.activeRevocationCount++
 	awaitEnd := p.guarded.StartRevocation()
 	p.mutex.Unlock()
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.activeRevocationCount--
+	}()
 	return awaitEnd(ctx)
 }
 
@@ -156,6 +190,9 @@ func (fs *fileSystem) restoreFile(ctx context.Context, n *node) (*atomic.Uint32,
 		fence, revocationCount, isRevoked := n.pages.getFence()
 		if !isRevoked {
 			return fence, nil
+		}
+		if fs.guard.IsClosed() {
+			return nil, syscall.ENOTCONN
 		}
 		if !contexttime.Sleep(ctx, delay) {
 			return nil, ctx.Err()
@@ -170,6 +207,11 @@ func (fs *fileSystem) restoreFile(ctx context.Context, n *node) (*atomic.Uint32,
 			n.pages.rearmGuard(revocationCount)
 		}
 	}
+}
+
+// restoreBeforeReply precedes a reply with attributes, whose size would undo a revocation while the server waits for no push of this mount.
+func (fs *fileSystem) restoreBeforeReply(ctx context.Context, n *node) {
+	_, _ = fs.restoreFile(ctx, n) // After an error, recordReply voids the reply if it can.
 }
 
 // fenceReply starts a request whose reply would be wrong after a revocation: a fill, or the GETATTR of a read or of SEEK_END.

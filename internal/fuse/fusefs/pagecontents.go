@@ -32,9 +32,12 @@ type pageContents struct {
 
 	mutex sync.Mutex
 	sizes sizeBounds
-	// guarded is set by updateGuard. revocationCount counts the calls of revokeFile.
-	guarded         *cacheguard.File
-	revocationCount uint64
+	// guarded is set by updateGuard. revocationCount counts the calls of revokeFile, and activeRevocationCount those in progress.
+	guarded                                *cacheguard.File
+	guardScope                             cacheguard.Scope
+	revocationCount, activeRevocationCount uint64
+	// mayHaveMissedPush lasts from the end of a revocation until restoreSize.
+	mayHaveMissedPush bool
 	// forced is nil unless the kernel may still apply that reply.
 	forced *forcedSize
 	// writeRaise belongs to the latest WRITE, and notifiedRaises to the notifications in progress.

@@ -1,9 +1,12 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
+	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 )
 
@@ -31,8 +35,34 @@ const (
 
 var privateDirectoryAttributes = fuse.Attr{Ino: privateDirectoryID, Mode: syscall.S_IFDIR | 0o111, Nlink: 2}
 
+func (fs *fileSystem) getChildMountPoint() string {
+	return *cmp.Or(fs.childMountPoint.Load(), &fs.mountPoint)
+}
+
 func (fs *fileSystem) getPrivateDirectory() string {
-	return filepath.Join(fs.mountPoint, fs.privatePrefix+privateDirectorySuffix)
+	return filepath.Join(fs.getChildMountPoint(), fs.privatePrefix+privateDirectorySuffix)
+}
+
+// findOtherPath implements pathcall.Runner.FindOtherPath. The mount point can be moved, or be unmounted while a bind mount remains, as in a container.
+// Each directory of the mount has the private directory.
+func (fs *fileSystem) findOtherPath(path string) string {
+	_, name, isPrivate := strings.Cut(path, fs.privatePrefix+privateDirectorySuffix)
+	if !isPrivate {
+		return path
+	}
+	if !mountpoint.LeadsToDevice(fs.getChildMountPoint(), fs.device) {
+		threadIDs := []uint32{uint32(os.Getpid())}
+		nodeID, _ := strconv.ParseUint(strings.TrimPrefix(name, "/"+fs.privatePrefix), 10, 64) // No node has the ID 0.
+		if n := fs.nodes.get(nodeID); n != nil {
+			for _, open := range n.listOpens() {
+				threadIDs = append(threadIDs, open.openerThreadID)
+			}
+		}
+		if found, isFound := mountpoint.FindDevice(fs.device, threadIDs); isFound {
+			fs.childMountPoint.Store(&found)
+		}
+	}
+	return fs.getPrivateDirectory() + name
 }
 
 // cachePrivateDirectory belongs to an OPEN, which holds no directory's lock, and keeps the mount busy anyway.

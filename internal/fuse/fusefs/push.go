@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -50,7 +49,9 @@ type pendingPushes struct {
 	latestChange uint64
 	// previousChanges holds, for each such push, the change that it follows.
 	previousChanges []uint64
-	// isStalled means that a push has outlasted the lease, as behind a fill during an outage. It applies the later ones too.
+	// truncateCount counts those of them that end an announced truncate.
+	truncateCount atomic.Int32
+	// isStalled means that a revocation has replaced a push that outlasted the lease, as behind a fill during an outage. It applies the later ones too.
 	isStalled atomic.Bool
 }
 
@@ -68,6 +69,19 @@ func (p *pendingPushes) addPush(change uint64) (remove func()) {
 		defer p.mutex.Unlock()
 		index := slices.Index(p.previousChanges, previous)
 		p.previousChanges = slices.Delete(p.previousChanges, index, index+1)
+	})
+}
+
+// addVersion is addPush that also maintains truncateCount.
+func (p *pendingPushes) addVersion(version coherence.FileVersion) (remove func()) {
+	removePush := p.addPush(version.Change)
+	if version.TruncateID == 0 {
+		return removePush
+	}
+	p.truncateCount.Add(1)
+	return sync.OnceFunc(func() {
+		removePush()
+		p.truncateCount.Add(-1)
 	})
 }
 
@@ -89,22 +103,22 @@ func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVers
 		return false
 	case version.Kind == coherence.PushAnnouncement:
 		return fs.handleAnnouncement(n, version.TruncateID)
-	case version.Kind == coherence.PushResizeConfirmation && n.hasLocalResize(), version.Kind == coherence.PushGrantConfirmation && n.hasLocalChange():
+	case version.Kind == coherence.PushResizeConfirmation && n.mayAwaitOtherResize(), version.Kind == coherence.PushGrantConfirmation && n.hasLocalChange():
 		return false
 	case version.Kind != coherence.PushChange:
-		// A local truncate blocks raises and write-backs, and waits for the lock that the other host's fsync holds.
-		isBlocked := n.readWriterCount.Load() > 0 && n.isTruncating.Load()
+		// A local truncate blocks raises and write-backs, and can be waiting for the lock that the other host's fsync holds.
+		isBlocked := version.Kind != coherence.PushStrictConfirmation && n.readWriterCount.Load() > 0 && n.isTruncating.Load()
 		return !isBlocked && n.pushes.isPending(version.Change)
 	}
 	// The other files share the mount's one callback.
 	ctx, cancel := context.WithTimeout(ctx, coherence.PushTimeout/2)
 	defer cancel()
-	if n.readerCount.Load() > 0 && n.readWriterCount.Load() == 0 && !fs.guard.HasLease() {
+	if n.readerCount.Load() > 0 && !fs.guard.HasLease() {
 		// The file is revoked, so a fill can hold its page until the next renewal. Until this answer, the
 		// server refuses that renewal, and confirms the changes of the mount's other files without a push.
 		cancel()
 	}
-	removePush := n.pushes.addPush(version.Change)
+	removePush := n.pushes.addVersion(version)
 	n.runBesideLocalChanges(ctx, version.TruncateID, func() {
 		fs.applyPush(n, version, removePush, func() {
 			removePush()
@@ -139,9 +153,11 @@ func (n *node) runBesideLocalChanges(ctx context.Context, truncateID uint64, wor
 	}
 }
 
-func (n *node) hasLocalResize() bool {
+// mayAwaitOtherResize reports whether a local resize can be waiting for the host whose resize waits for this one.
+// An allocation waits for no truncate, because the truncating host confirms it at once.
+func (n *node) mayAwaitOtherResize() bool {
 	activity, _ := n.inodeLock.watchActivity()
-	return activity.holder == settingHolder || activity.holder == resizingHolder
+	return activity.holder == settingHolder || activity.holder == resizingHolder && n.pushes.truncateCount.Load() == 0
 }
 
 func (n *node) hasLocalChange() bool {
@@ -151,35 +167,48 @@ func (n *node) hasLocalChange() bool {
 		len(opens) > 0 && opens[0].file.HasUnsavedWrites()
 }
 
-// applyPush gives the client and the kernel a version. It calls markVisible once no transfer or mapping
-// can miss it, or markAbandoned once nobody should wait for that. It only logs an error, which the next call on the file gets too.
+// applyPush gives the client and the kernel a version. It calls markVisible once no transfer or mapping can miss it, or markAbandoned
+// once a revocation has replaced it. After an error, which the next call on the file gets too, it drops the pages.
 func (fs *fileSystem) applyPush(n *node, version coherence.FileVersion, markVisible, markAbandoned func()) {
 	defer markVisible()
 	ctx, cancel := context.WithCancel(withCallerKind(context.Background(), lacksInodeLock))
 	defer cancel()
 	stalled := make(chan struct{})
+	var isAdopted, isReplaced atomic.Bool
 	stopStallTimer := startStallTimer(fs.watchOutages(), func() {
 		defer close(stalled)
 		fs.logger.Warn("a push has timed out, so its file is revoked", "file", n.id)
-		n.pushes.isStalled.Store(true)
-		n.pages.revokeFile(ctx)
-		markAbandoned()
+		// The GETATTR for an unknown version can be waiting for the host that waits for this push.
+		if n.replacePush(ctx) || version.Change == 0 && !isAdopted.Load() {
+			isReplaced.Store(true)
+			n.pushes.isStalled.Store(true)
+			markAbandoned()
+		}
 	})
 	err := fs.adoptVersion(ctx, n, version, markAbandoned)
-	if n.pushes.isStalled.Load() {
-		n.pages.revokeFile(ctx)
-	} else if err == nil && n.isOpen() {
+	isAdopted.Store(true)
+	if err == nil && n.isOpen() && (!n.pushes.isStalled.Load() || !n.replacePush(ctx)) {
 		err = fs.publishVersion(ctx, n, byteRange{version.StartOffset, version.EndOffset}, markVisible)
 	}
 	if err != nil && n.isOpen() {
-		fs.logger.Warn("applying another host's change failed", "file", n.id, "error", err)
+		fs.logger.Warn("applying another host's change failed, so the pages are dropped", "file", n.id, "error", errors.Join(err, fs.dropMappedPages(ctx, n)))
 	}
 	if !stopStallTimer() {
 		<-stalled
-		if n.pushes.isStalled.Swap(false) {
+		if isReplaced.Load() && n.pushes.isStalled.Swap(false) {
 			go fs.applyPush(n, coherence.FileVersion{EndOffset: math.MaxInt64}, func() {}, func() {})
 		}
 	}
+}
+
+// replacePush revokes the file, and reports whether that keeps transfers and mappings from missing the version that the client knows.
+func (n *node) replacePush(ctx context.Context) bool {
+	if n.readerCount.Load() == 0 {
+		return true
+	}
+	// Beside a writer, only the inode's lock permits a raise.
+	sizes, _ := n.observeSize()
+	return (n.writerCount.Load() == 0 || sizes.observed <= sizes.valid) && n.pages.revokeFile(ctx)
 }
 
 // adoptVersion gives the client a version. It calls markRevoked if it has revoked the file meanwhile.
@@ -191,7 +220,7 @@ func (fs *fileSystem) adoptVersion(ctx context.Context, n *node, version coheren
 	}
 	if version.Change == 0 {
 		defer time.AfterFunc(fetchTimeout, func() {
-			if version.StartOffset >= version.EndOffset || n.pages.revokeFile(ctx) || n.pushes.isStalled.Load() || n.readerCount.Load() == 0 {
+			if version.StartOffset >= version.EndOffset || n.readWriterCount.Load() == 0 && n.pages.revokeFile(ctx) || n.pushes.isStalled.Load() || n.readerCount.Load() == 0 {
 				markRevoked()
 			}
 		}).Stop()
@@ -209,9 +238,12 @@ func (fs *fileSystem) publishVersion(ctx context.Context, n *node, changed byteR
 	// Only the end of ctx fails publishTruncate.
 	lowered := n.runBesideLocalChanges(ctx, 0, func() { _ = fs.publishTruncate(ctx, n) })
 	err := fs.publishChange(ctx, n, changed)
+	if err != nil {
+		return err
+	}
 	markVisible()
 	<-lowered
-	return cmp.Or(err, fs.confirmAppendOffset(ctx, n))
+	return fs.confirmAppendOffset(ctx, n)
 }
 
 // catchUpKernel is publishVersion without a push.
@@ -232,7 +264,7 @@ func (fs *fileSystem) publishTruncate(ctx context.Context, n *node) error {
 	return fs.lowerKernelSize(ctx, n)
 }
 
-// mayOnlyBeMapped reports whether the file can have a writable mapping, and no open has called write.
+// mayOnlyBeMapped reports whether the file can have a writable mapping, and no open has written to it or resized it.
 func (n *node) mayOnlyBeMapped() bool {
 	return n.mayHaveDirtyPages() && !n.isWriteExpected.Load() && !slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.hasCalledWrite.Load() })
 }
@@ -260,17 +292,17 @@ func (fs *fileSystem) publishChange(ctx context.Context, n *node, changed byteRa
 	if err := fs.updateKernelCache(ctx, n, nil, ignoreChanges); err != nil {
 		return err
 	}
-	if changed.start < changed.end && !n.hasStoringOpen() && n.pages.mayBeFilled(changed) {
-		// Only a write-back reveals a store.
-		err := errors.Join(fs.pathCalls.RunCall(ctx, pathcall.WriteBack, fs.getPrivatePath(n)), translateNotificationError(n, fs.connection.AwaitWriteBacks(n.id)))
-		if err == nil && !n.hasStoringOpen() {
-			err = fs.dropPages(n, changed)
-		}
-		if err != nil {
-			return err
+	mayHaveStores := n.hasStoringOpen()
+	if changed.start < changed.end && !mayHaveStores && n.pages.mayBeFilled(changed) {
+		// Only a write-back reveals a store. No child may be able to open the file.
+		err := errors.Join(fs.pathCalls.RunCall(ctx, pathcall.WriteBack, fs.getPrivatePath(n)), fs.connection.AwaitWriteBacks(n.id))
+		if mayHaveStores = err != nil || n.hasStoringOpen(); !mayHaveStores {
+			if err := fs.dropPages(n, changed); err != nil {
+				return err
+			}
 		}
 	}
-	if changed.start < changed.end && n.hasStoringOpen() {
+	if changed.start < changed.end && mayHaveStores {
 		if err := fs.dropChangedPages(ctx, n, changed); err != nil {
 			return err
 		}

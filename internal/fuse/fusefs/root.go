@@ -47,7 +47,7 @@ func (fs *fileSystem) attachRoot(ctx context.Context, connect func(context.Conte
 	} else if err != nil {
 		return false, err
 	}
-	if fs.guard, err = cacheguard.Start(fs.connection, fs.logger); err != nil {
+	if fs.guard, err = cacheguard.Start(fs.connection, fs.device, fs.logger); err != nil {
 		return false, err
 	}
 	fs.client, fs.credentials.client = root.client, root.client

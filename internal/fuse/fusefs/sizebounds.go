@@ -101,7 +101,7 @@ func (n *node) recordReportedSize(size uint64, isOfChild, isSetAttr bool, watchR
 	}
 	p.raiseMaxSize(size)
 	s.minReplied, s.unreported = min(s.minReplied, size), size
-	return mustVoid
+	return mustVoid || p.isRevoked() && p.guardScope.MayRaiseSize()
 }
 
 // raiseMaxSize accompanies anything that gives the kernel a size. It requires the mutex.

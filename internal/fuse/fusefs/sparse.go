@@ -24,8 +24,10 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 func (fs *fileSystem) extendFile(interrupted <-chan struct{}, header *fuse.InHeader, open *openFile, size uint64, extend func(context.Context) error) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	open.node.beginHold(resizingHolder)
 	defer fs.endHold(open.node)
+	if err := fs.beginExtension(ctx, open.node); err != nil {
+		return fs.toStatus(err)
+	}
 	if err := open.runExtension(ctx, extend); err != nil {
 		return fs.toStatus(err)
 	}
@@ -38,6 +40,18 @@ func (fs *fileSystem) extendFile(interrupted <-chan struct{}, header *fuse.InHea
 	// recordRaise relies on the caller's hold of the inode's lock, so it must not outlive the request.
 	raise := fs.newReplyRaise(header, size)
 	return fs.toStatus(fs.recordRaise(open.node, raise, raise.size, true))
+}
+
+// beginExtension is beginHold for extendFile. The first change of a file that may only be mapped waits for the announced truncates, which have no gate yet.
+func (fs *fileSystem) beginExtension(ctx context.Context, n *node) error {
+	if !n.mayOnlyBeMapped() {
+		n.beginHold(resizingHolder)
+		fs.expectChanges(n)
+		return nil
+	}
+	n.beginHold(preparingHolder)
+	fs.expectChanges(n)
+	return n.awaitAnnouncedTruncates(ctx, preparingHolder, resizingHolder)
 }
 
 // runExtension holds node.writeLock, so that a short READ waits for it instead of failing.

@@ -15,6 +15,8 @@ import (
 // pathEscaper escapes a path as the kernel does in /proc/self/mounts.
 var pathEscaper = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
 
+var pathUnescaper = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
 // IsMounted reports whether a FUSE file system is mounted at path, which must
 // be absolute and contain no symbolic link. It does not access path, so it
 // does not block on a paused or killed mount.
@@ -50,4 +52,30 @@ func DetachDevice(mountPoint string, device uint64) error {
 		return nil
 	}
 	return Detach(mountPoint)
+}
+
+// LeadsToDevice reports whether path is a directory on device.
+func LeadsToDevice(path string, device uint64) bool {
+	current, err := ReadDevice(path + "/")
+	return err == nil && current == device
+}
+
+// FindDevice returns a path to a mount of device in the mount namespace of one of threadIDs. It prefers a writable mount.
+func FindDevice(device uint64, threadIDs []uint32) (path string, isFound bool) {
+	deviceField := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+	for _, threadID := range threadIDs {
+		mounts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", threadID)) // The thread may have ended.
+		for line := range strings.Lines(string(mounts)) {
+			fields := strings.Split(line, " ")
+			if len(fields) < 6 || fields[2] != deviceField {
+				continue
+			}
+			if candidate := fmt.Sprintf("/proc/%d/root%s", threadID, pathUnescaper.Replace(fields[4])); LeadsToDevice(candidate, device) {
+				if path = candidate; strings.HasPrefix(fields[5], "rw") {
+					return path, true
+				}
+			}
+		}
+	}
+	return path, path != ""
 }

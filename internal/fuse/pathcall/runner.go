@@ -24,6 +24,8 @@ var errChildEnded = errors.New("the child process has ended")
 // Runner starts and reuses the children, and recognizes their requests. A call can wait for another
 // one, so each gets a child of its own. The zero value is ready for use.
 type Runner struct {
+	// FindOtherPath may be nil. It returns a replacement for a path that does not exist, or that path.
+	FindOtherPath func(path string) string
 	// childByID holds the *child of each process ID.
 	childByID sync.Map
 
@@ -94,7 +96,17 @@ func (r *Runner) WatchCall(threadID uint32) <-chan struct{} {
 	return nil
 }
 
-func (r *Runner) runRequest(ctx context.Context, call Call, path string, argument uint64) (err error) {
+func (r *Runner) runRequest(ctx context.Context, call Call, path string, argument uint64) error {
+	err := r.runInChild(ctx, call, path, argument)
+	if errors.Is(err, syscall.ENOENT) && r.FindOtherPath != nil {
+		if otherPath := r.FindOtherPath(path); otherPath != path {
+			return r.runInChild(ctx, call, otherPath, argument)
+		}
+	}
+	return err
+}
+
+func (r *Runner) runInChild(ctx context.Context, call Call, path string, argument uint64) (err error) {
 	for ctx.Err() == nil {
 		current := r.takeIdleChild()
 		isReused := current != nil

@@ -19,7 +19,11 @@ import (
 
 // announcedTruncates holds a channel for each file with an announcement, which its end closes. A file has one at a
 // time, so that no two truncates hold mounts for each other, and the mounts' own changes run between them.
-type announcedTruncates struct{ endByFile sync.Map }
+type announcedTruncates struct {
+	endByFile sync.Map
+	// waitingByFile holds the announcement of a file while it waits for its clients.
+	waitingByFile sync.Map
+}
 
 type announcement struct {
 	version coherence.FileVersion
@@ -66,7 +70,16 @@ func (c *compound) announceTruncate(ctx context.Context, file object.FileID) err
 	}
 	version := coherence.FileVersion{File: file, Kind: coherence.PushAnnouncement, TruncateID: c.leader.AllocateID()}
 	c.revealed.announcements = append(c.revealed.announcements, announcement{version, clients})
+	c.announcedTruncates.waitingByFile.Store(file, announcement{version, slices.Clone(clients)})
+	defer c.announcedTruncates.waitingByFile.Delete(file)
 	return repeatUntilApplied(ctx, func() cachelease.Outcome { return c.pusher.PushVersion(clients, version).AwaitOutcome() })
+}
+
+// isBlockingTruncate reports whether an announced truncate of file is waiting for the client, whose fsync can hold the inode's lock.
+func (c *compound) isBlockingTruncate(file object.FileID) bool {
+	value, _ := c.announcedTruncates.waitingByFile.Load(file)
+	waiting, _ := value.(announcement)
+	return slices.Contains(waiting.clients, c.client) && c.pusher.PushVersion([]clientstate.Key{c.client}, waiting.version).AwaitOutcome() != cachelease.Applied
 }
 
 // endAnnouncements releases the mounts that got no version of a truncate, because it has failed or they have closed the file.

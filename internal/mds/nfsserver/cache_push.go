@@ -213,8 +213,13 @@ func (c *compound) confirmPushes(args *nfs4.AwaitPushesArgs) error {
 	if err != nil || args.IsResize {
 		return err
 	}
-	confirmation := coherence.FileVersion{File: file, Kind: coherence.PushConfirmation, Change: args.Change}
-	return repeatUntilApplied(c.ctx, func() cachelease.Outcome { return c.askForConfirmation(confirmation) })
+	return repeatUntilApplied(c.ctx, func() cachelease.Outcome {
+		confirmation := coherence.FileVersion{File: file, Kind: coherence.PushStrictConfirmation, Change: args.Change}
+		if c.isBlockingTruncate(file) {
+			confirmation.Kind = coherence.PushConfirmation
+		}
+		return c.askForConfirmation(confirmation)
+	})
 }
 
 // repeatUntilApplied gives NFS4ERR_DELAY after coherence.PushTimeout.

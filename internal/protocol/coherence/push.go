@@ -26,7 +26,8 @@ type PushKind uint32
 const (
 	// PushChange delivers a new version. It is pending if the client goes on applying it after its answer.
 	PushChange PushKind = iota
-	// PushConfirmation is pending while the client is still applying a version up to Change.
+	// PushConfirmation is pending while the client is still applying a version up to Change. It does not wait behind the client's
+	// own truncate, whose announcement can be waiting for the writer.
 	PushConfirmation
 	// PushResizeConfirmation is that of a truncate. It does not wait behind the client's own truncate, which would wait for it in turn.
 	PushResizeConfirmation
@@ -36,6 +37,8 @@ const (
 	PushAnnouncement
 	// PushReminder tells a writer that the reply to its change will precede the end of the pushes. It must send AWAIT_PUSHES.
 	PushReminder
+	// PushStrictConfirmation is a PushConfirmation that also waits behind the client's own truncate. Older clients take it for a PushConfirmation.
+	PushStrictConfirmation
 )
 
 // PendingSet has a bit for each version of a callback, which is set if that version is pending.
