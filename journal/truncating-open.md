@@ -45,6 +45,6 @@ Such a push is now answered as pending at once, and no transfer missed a save in
 
 Beside a paused third mount, a transfer on a running host missed saves in 1 of 8 pauses, at the moment at which that mount logged a timed-out push.
 A push can need the inode's lock, whose holder waits for the paused mount for 5 s. After the same 5 s the push revokes its file and is confirmed, but a file with an `O_RDWR` open cannot be revoked.
-`TestTimedOutPushLetsTransferMissASave` holds a `fallocate` in that state.
+A test holds a `fallocate` in that state.
 
 This is open. That timeout also ends any [wait cycle](push-wait-cycles.md#four-real-cycles), and the mount cannot tell one from a holder that waits for a silent host. A longer one would only make the error rarer.
