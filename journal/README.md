@@ -689,6 +689,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A gateway's restart closed its NFS socket](gateway-restart-closes-socket.md)
 - [A paused gateway delivered a dead job's truncate](paused-gateway-delivers-change.md)
 - [A mirror that is also the forwarder](silent-forwarder.md)
+- [A gateway accepted export options and ignored them](gateway-ignores-export-options.md)
+- [A gateway ignored member changes after a restore](gateway-ignores-members-after-restore.md)
 
 </details>
 

@@ -36,7 +36,8 @@ Give clients the gateways as --mds-address. The cluster's export rules apply, an
 		RunE:   func(command *cobra.Command, _ []string) error { return options.runServer(command.Context(), global) },
 	}
 	options.register(command.Flags(), "127.0.0.1:2049")
-	options.exports.register(command.Flags(), "all that the cluster admits")
+	command.Flags().Var(&options.exports, "export", "forward only the clients in `NETWORK[,tls][,insecure]`; repeatable; "+
+		"the cluster's rules decide their rights, root squash included (default all that the cluster admits)")
 	return command
 }
 
@@ -46,6 +47,11 @@ func (f *gatewayFlags) runServer(ctx context.Context, global *globalFlags) (err 
 	}
 	if err := validateAddresses("--admin-address", global.adminAddresses); err != nil {
 		return err
+	}
+	for _, rule := range f.exports.rules {
+		if rule.IsReadOnly || rule.Path != "" {
+			return fmt.Errorf("--export %s: a gateway cannot enforce ro or path, expected only tls and insecure; give the cluster that rule with \"mirrorfs export add\"", rule)
+		}
 	}
 	config := mds.GatewayConfig{
 		AdminAddresses: global.adminAddresses, Exports: f.exports.rules,

@@ -58,9 +58,9 @@ type leaderTracker struct {
 
 	mutex sync.Mutex
 	// termByMember has the announced term of each open connection, by the address that was dialed.
-	termByMember  map[string]uint64
-	address       string
-	memberVersion uint64
+	termByMember              map[string]uint64
+	address                   string
+	memberVersion, memberTerm uint64
 	// changed is closed and replaced when address changes.
 	changed chan struct{}
 }
@@ -107,10 +107,13 @@ func (t *leaderTracker) recordAnnouncement(memberAddress string, received Announ
 	}
 }
 
-func (t *leaderTracker) raiseMemberVersion(version uint64) (isLater bool) {
+// raiseMemberVersion compares the terms first, because a restore of the metadata lowers the version.
+func (t *leaderTracker) raiseMemberVersion(received Announcement) (isLater bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	isLater, t.memberVersion = version > t.memberVersion, max(version, t.memberVersion)
+	if isLater = received.MemberVersion != 0 && cmp.Or(cmp.Compare(received.Term, t.memberTerm), cmp.Compare(received.MemberVersion, t.memberVersion)) > 0; isLater {
+		t.memberTerm, t.memberVersion = received.Term, received.MemberVersion
+	}
 	return isLater
 }
 
@@ -119,7 +122,7 @@ func (t *leaderTracker) followMember(ctx context.Context, config Config, memberA
 	warnings := rate.Sometimes{Interval: 30 * time.Second}
 	for ctx.Err() == nil {
 		err := receiveAnnouncement(ctx, config.Key, memberAddress, func(received Announcement, connection net.Conn) {
-			if t.recordAnnouncement(memberAddress, received); t.raiseMemberVersion(received.MemberVersion) {
+			if t.recordAnnouncement(memberAddress, received); t.raiseMemberVersion(received) {
 				config.AdminAddresses.SetLearned(received.MemberAddresses)
 			}
 			defer t.recordAnnouncement(memberAddress, Announcement{})
