@@ -10,6 +10,8 @@ Found by the independent tests of rights, of the documented workflows, of the me
 | `access/reclaim-fails-after-snapshot-restore` | `EACCES` for an open file after a restart | Only `SETATTR` recorded the opens of a file that root takes over. | Both call `RecordTakeover`. |
 | `operator/schedule-deletes-snapshot-during-restore` | The tree was half restored, and its snapshot gone. | Nothing kept it from expiring. | A restore pins it durably, until a restore of it succeeds. |
 | `operator/snapshot-restore-separates-links-at-quota` | Hard links became separate files. | `EXDEV` led to a copy. | The names of one version are linked across quotas. |
+| `operator/snapshot-restore-splits-hard-links` | Up to 163 of 200 linked pairs became separate files. | The content was compared once for each name, and a verification ended in between. | One result for each file, which waits for a due verification |
+| `operator/snapshot-diff-lists-equal-files` | Every restored file was `M`. | The command compared inode numbers and ctimes. | It omits them. `restore` and `replicate` still see them. |
 
 A creation or a restore now also fails while the members' disks are full, as a new name does. No test covers that.
 

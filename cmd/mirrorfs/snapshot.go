@@ -146,7 +146,7 @@ func newDiffSnapshotsCommand(global *globalFlags) *cobra.Command {
 		Short: "List the paths that differ between two snapshots of a tree",
 		Long: `List the paths that differ between two snapshots of a tree: + added, - removed, M modified. With --json, each line is one object.
 
-A file is modified if its content, mtime, ctime, owner or permissions differ, or if another file has replaced it.
+A file is modified if its type, content, mtime, owner, permissions, xattrs or link count differ.
 A directory is not modified by the changes of its entries. A rename removes one path and adds another.`,
 		Example: "  mirrorfs snapshot diff --cluster demo /results monday tuesday",
 		Args:    requirePathArguments(3),
@@ -169,7 +169,7 @@ A directory is not modified by the changes of its entries. A rename removes one 
 func (g *globalFlags) printDifference(output *bufio.Writer, filePath string, difference *admin.SnapshotDifference) error {
 	symbol, report := "M", differenceReport{newJSONPath(filePath), "modified", difference.New.Type.IsDir()}
 	switch {
-	case difference.HasOnlyNewTimes:
+	case difference.HasOnlyNewTimes, difference.IsEquivalent:
 		return nil
 	case difference.Old.ID == 0:
 		symbol, report.Change = "+", "added"

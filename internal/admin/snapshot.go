@@ -83,6 +83,8 @@ type SnapshotDifference struct {
 	OldPaths [][]byte `json:"old_paths,omitzero"`
 	// HasOnlyNewTimes means that Old and New are one directory, of which only the entries and the times differ.
 	HasOnlyNewTimes bool `json:"only_new_times,omitzero"`
+	// IsEquivalent means that Old and New differ at most in their IDs, ctimes and atimes, or in what HasOnlyNewTimes allows.
+	IsEquivalent bool `json:"equivalent,omitzero"`
 }
 
 // RestoreEvent is the failure of one path, or else the end of a restore.

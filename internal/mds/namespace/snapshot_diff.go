@@ -20,6 +20,8 @@ type Difference struct {
 	OldPaths []string
 	// HasOnlyNewTimes means that Old and New are one directory, of which only the entries and the times differ.
 	HasOnlyNewTimes bool
+	// IsEquivalent means that Old and New differ at most in their IDs, ctimes and atimes, or in what HasOnlyNewTimes allows, as after a restore.
+	IsEquivalent bool
 }
 
 // DiffRequest selects two ready snapshots of one tree, in any order. Old may be 0, which stands for no tree at all.
@@ -42,6 +44,8 @@ type differ struct {
 	namesByDirectory map[object.FileID]map[string]bool
 	// oldPathsByFile has the results of listOldPaths for the files with several names.
 	oldPathsByFile map[object.FileID][]string
+	// hasSameContentByFile has the results for the files with several names. A verification could otherwise change one between two names.
+	hasSameContentByFile map[object.FileID]bool
 	// path is that of the compared files. All levels of the descent share it, so that memory is linear in the depth.
 	path []byte
 }
@@ -50,7 +54,10 @@ type differ struct {
 // changed directories, not on that of the tree. It returns ESTALE if a snapshot is deleted meanwhile.
 func (n *Namespace) DiffSnapshots(ctx context.Context, request DiffRequest) (err error) {
 	table := n.snapshots.Load()
-	d := differ{DiffRequest: request, ctx: ctx, namespace: n, namesByDirectory: map[object.FileID]map[string]bool{}, oldPathsByFile: map[object.FileID][]string{}}
+	d := differ{
+		DiffRequest: request, ctx: ctx, namespace: n, namesByDirectory: map[object.FileID]map[string]bool{},
+		oldPathsByFile: map[object.FileID][]string{}, hasSameContentByFile: map[object.FileID]bool{},
+	}
 	for index, id := range [...]SnapshotID{cmp.Or(request.Old, request.New), request.New} {
 		d.readers[index] = snapshotReader{namespace: n, table: table, snapshot: table.findByID(id)}
 		if snapshot := d.readers[index].snapshot; snapshot == nil || snapshot.State != SnapshotReady {
@@ -200,7 +207,13 @@ func (d *differ) reportDifference(difference *Difference) (err error) {
 	isEqual := before.ID == after.ID && before.Size == after.Size && before.ModifyTime == after.ModifyTime &&
 		before.ChangeTime == after.ChangeTime && before.hasSamePermissions(after)
 	if after.Type == TypeRegular && d.Old != 0 {
-		hasSameContent, err := d.hasSameContent(after)
+		hasSameContent, isKnown := d.hasSameContentByFile[after.ID]
+		if !isKnown {
+			hasSameContent, err = d.hasSameContent(after.ID, after)
+		}
+		if after.LinkCount > 1 {
+			d.hasSameContentByFile[after.ID] = hasSameContent
+		}
 		if isEqual = isEqual && hasSameContent; err == nil && hasSameContent && !isEqual {
 			difference.OldPaths, err = d.listOldPaths(after)
 		}
@@ -216,14 +229,10 @@ func (d *differ) reportDifference(difference *Difference) (err error) {
 			return err
 		}
 	}
-	if after.Type == TypeDirectory && before.ID == after.ID && before.hasSamePermissions(after) {
-		oldRecords, oldErr := d.readers[0].readAttachedRecords(after.ID)
-		newRecords, newErr := d.readers[1].readAttachedRecords(after.ID)
-		if err := cmp.Or(oldErr, newErr); err != nil {
-			return err
-		}
-		difference.HasOnlyNewTimes = slices.Equal(oldRecords.xattrs, newRecords.xattrs)
+	if difference.IsEquivalent, err = d.areEquivalent(before, after); err != nil {
+		return err
 	}
+	difference.HasOnlyNewTimes = difference.IsEquivalent && after.Type == TypeDirectory && before.ID == after.ID
 	visited := *difference // The caller's frame must not keep the path.
 	visited.Path = string(d.path)
 	return d.Visit(&visited)
@@ -240,27 +249,46 @@ func (d *differ) listOldPaths(file *Inode) ([]string, error) {
 	return paths, err
 }
 
-// hasSameContent reports whether the old snapshot has the content of file, which is a regular file of the new one.
-func (d *differ) hasSameContent(file *Inode) (bool, error) {
-	before, err := d.readers[0].readInode(file.ID)
+// areEquivalent returns Difference.IsEquivalent.
+func (d *differ) areEquivalent(before, after *Inode) (bool, error) {
+	isDirectory := after.Type == TypeDirectory
+	if before.ID == 0 || after.ID == 0 || before.Type != after.Type || !before.hasSamePermissions(after) ||
+		!isDirectory && (before.ModifyTime != after.ModifyTime || before.Device != after.Device || before.LinkCount != after.LinkCount) {
+		return false, nil
+	}
+	oldRecords, oldErr := d.readers[0].readAttachedRecords(before.ID)
+	newRecords, newErr := d.readers[1].readAttachedRecords(after.ID)
+	if err := cmp.Or(oldErr, newErr); err != nil || oldRecords.symlinkTarget != newRecords.symlinkTarget || !slices.Equal(oldRecords.xattrs, newRecords.xattrs) {
+		return false, err
+	}
+	if after.Type != TypeRegular {
+		return true, nil
+	}
+	return d.hasSameContent(before.ID, after)
+}
+
+// hasSameContent reports whether oldFile in the old snapshot has the content of file, which is a regular file of the new one.
+func (d *differ) hasSameContent(oldFile object.FileID, file *Inode) (bool, error) {
+	before, err := d.readers[0].readInode(oldFile)
 	if isAbsent(err) {
 		return false, nil
 	} else if err != nil || before.Size != file.Size {
 		return false, err
 	}
 	var contents [2]object.FileID
+	files := [2]object.FileID{oldFile, file.ID}
 	for index, reader := range d.readers {
-		if contents[index], err = reader.findContent(file.ID); err != nil || contents[index] == 0 {
+		if contents[index], err = reader.findContent(files[index]); err != nil || contents[index] == 0 {
 			return false, err
 		}
 	}
-	return contents[0] == contents[1] || d.HaveSameContent(contents[0], contents[1]) && d.isStillContent(file.ID, contents), nil
+	return contents[0] == contents[1] || d.HaveSameContent(contents[0], contents[1]) && d.isStillContent(files, contents), nil
 }
 
 // isStillContent follows a comparison of contents, one of which may be a live file that has been cloned and written meanwhile.
-func (d *differ) isStillContent(file object.FileID, contents [2]object.FileID) bool {
+func (d *differ) isStillContent(files, contents [2]object.FileID) bool {
 	for index, reader := range d.readers {
-		if content, err := reader.findContent(file); err != nil || content != contents[index] {
+		if content, err := reader.findContent(files[index]); err != nil || content != contents[index] {
 			return false
 		}
 	}

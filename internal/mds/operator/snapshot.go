@@ -37,7 +37,7 @@ func explainSnapshotError(treePath []byte, err error) error {
 
 func describeSnapshot(stored *namespace.Snapshot, treePath []byte) admin.Snapshot {
 	return admin.Snapshot{
-		ID: uint64(stored.ID), Path: treePath, Name: []byte(stored.Name), CreationTime: time.Unix(0, stored.CreationTime), IsScheduled: stored.RequestID == 0,
+		ID: uint64(stored.ID), Path: treePath, Name: []byte(stored.Name), CreationTime: time.Unix(0, stored.CreationTime), IsScheduled: stored.IsScheduled(),
 	}
 }
 
@@ -97,7 +97,7 @@ func (b *Backend) DiffSnapshots(ctx context.Context, pair admin.SnapshotPair, vi
 	hasSentOldPaths := map[object.FileID]bool{}
 	return b.finishCall(ctx, explainPairError(b.Snapshots.DiffSnapshots(ctx, namespace.SnapshotID(pair.Old), namespace.SnapshotID(pair.New), func(found *namespace.Difference) error {
 		difference := &admin.SnapshotDifference{
-			Path: []byte(found.Path), HasOnlyNewTimes: found.HasOnlyNewTimes,
+			Path: []byte(found.Path), HasOnlyNewTimes: found.HasOnlyNewTimes, IsEquivalent: found.IsEquivalent,
 			Old: admin.SnapshotFile{ID: found.Old.ID, Type: modeByFileType[found.Old.Type]},
 			New: admin.SnapshotFile{ID: found.New.ID, Type: modeByFileType[found.New.Type]},
 		}
