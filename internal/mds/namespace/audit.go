@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/lru"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -25,8 +26,9 @@ type auditTable struct {
 	// mutex orders the replacements of roots. The lock of a directory orders the changes of its record.
 	mutex sync.Mutex
 	roots atomic.Pointer[map[object.FileID]bool]
-	// moveCount grows after each move of a directory to another parent, under directoryMoveMutex.
-	moveCount atomic.Uint64
+	// treeGeneration grows after each change of roots, and after each move of a directory into, out of or within an audited tree.
+	treeGeneration atomic.Uint64
+	cache          auditCache
 }
 
 func makeAuditRootKey(directory object.FileID) []byte {
@@ -36,6 +38,7 @@ func makeAuditRootKey(directory object.FileID) []byte {
 func (n *Namespace) loadAuditRoots() error {
 	roots := map[object.FileID]bool{}
 	n.audit.roots.Store(&roots)
+	n.audit.cache.searchByFile = lru.NewMap[object.FileID, *auditSearch](maxCachedSearchCount)
 	return n.leader.Scan(makeAuditRootKey(0), makeAuditRootKey(^object.FileID(0)), func(key, _ []byte) bool {
 		roots[object.FileID(binary.BigEndian.Uint64(key[len(auditRootKeyPrefix):]))] = true
 		return true
@@ -65,10 +68,20 @@ func (n *Namespace) SetAuditRoot(directory object.FileID, isRoot bool) error {
 	// An operation that is submitted while the record and the set differ must get an entry.
 	if isRoot {
 		n.audit.roots.Store(&roots)
+		n.audit.treeGeneration.Add(1)
 	}
 	t.commit(nil, directory)
 	n.audit.roots.Store(&roots)
+	n.audit.treeGeneration.Add(1)
 	return nil
+}
+
+// recordDirectoryMove follows a move of a directory, and takes its former and new ancestors.
+func (n *Namespace) recordDirectoryMove(ancestors []object.FileID) {
+	roots := n.GetAuditRoots()
+	if slices.ContainsFunc(ancestors, func(directory object.FileID) bool { return roots[directory] }) {
+		n.audit.treeGeneration.Add(1)
+	}
 }
 
 // IsAudited reports whether inode id is audited. It is true if that cannot be determined.
@@ -103,9 +116,41 @@ func (r snapshotReader) isAudited(file object.FileID) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	locations, err := r.listLinks(&inode)
+	result := r.namespace.searchLinksOnce(r.getVersionID(file), &inode, func() auditResult {
+		for range maxPathAttempts {
+			generation := r.namespace.audit.treeGeneration.Load()
+			isAudited, err := r.hasAuditedAncestor(&inode, directorySet{}, directorySet{})
+			if isAudited || err != nil || r.namespace.audit.treeGeneration.Load() == generation {
+				return auditResult{isAudited: isAudited, err: err}
+			}
+		}
+		return auditResult{err: syscall.EAGAIN}
+	})
+	return result.isAudited, result.err
+}
+
+// directorySet holds the directories that one search has visited.
+type directorySet map[object.FileID]bool
+
+// hasAuditedAncestor visits each directory once in the snapshot, and once in the live tree.
+func (r snapshotReader) hasAuditedAncestor(inode *Inode, visited, visitedLive directorySet) (bool, error) {
+	locations, err := r.listLinks(inode)
 	for _, location := range locations {
-		if isAudited, err := r.isAudited(location.Directory); isAudited || err != nil {
+		directory := location.Directory
+		if visited[directory] {
+			continue
+		}
+		visited[directory] = true
+		if isAudited, err := r.namespace.hasAuditedAncestor(directory, visitedLive); isAudited || err != nil && !isAbsent(err) {
+			return isAudited, err
+		} else if directory == r.snapshot.Directory {
+			continue
+		}
+		parent, err := r.readInode(directory)
+		if err != nil {
+			return false, err
+		}
+		if isAudited, err := r.hasAuditedAncestor(&parent, visited, visitedLive); isAudited || err != nil {
 			return isAudited, err
 		}
 	}
@@ -126,12 +171,26 @@ func (n *Namespace) ReadUnlockedInode(id object.FileID) (*Inode, error) {
 }
 
 // findAuditedLink returns a link of the live inode id, if possible one in an audited tree. That of an orphan has no cookie.
-//
-// The walk is repeated unless it has overlapped at most one move of a directory, and the file has lost no name during
-// it. Its result is then that of before or after the move.
+// A link outside those trees may have been removed.
 func (n *Namespace) findAuditedLink(id object.FileID) (link linkPosition, isAudited bool, err error) {
+	inode, err := n.ReadUnlockedInode(id)
+	if err != nil {
+		return link, false, err
+	}
+	result := n.searchLinksOnce(id, inode, func() (result auditResult) {
+		result.link, result.isAudited, result.err = n.searchAuditedLink(id)
+		return result
+	})
+	return result.link, result.isAudited, result.err
+}
+
+// searchAuditedLink is findAuditedLink without the cache.
+//
+// The walk is repeated unless it has overlapped at most one move of an audited directory, and the file has lost no name during
+// it. Its result is then that of before or after the move.
+func (n *Namespace) searchAuditedLink(id object.FileID) (link linkPosition, isAudited bool, err error) {
 	for range maxPathAttempts {
-		moveCount := n.audit.moveCount.Load()
+		generation := n.audit.treeGeneration.Load()
 		inode, err := n.ReadUnlockedInode(id)
 		if err != nil {
 			return link, false, err
@@ -140,15 +199,19 @@ func (n *Namespace) findAuditedLink(id object.FileID) (link linkPosition, isAudi
 		if err != nil {
 			return link, false, err
 		}
+		var visited directorySet
+		if len(links) > 1 {
+			visited = directorySet{}
+		}
 		for _, link = range links {
-			if isAudited, err = n.hasAuditedAncestor(link.directory); isAudited || n.GetAuditRoots()[id] {
+			if isAudited, err = n.hasAuditedAncestor(link.directory, visited); isAudited || n.GetAuditRoots()[id] {
 				return link, true, nil
 			} else if err != nil && !isAbsent(err) {
 				return link, false, err
 			}
 		}
 		current, err := n.ReadUnlockedInode(id)
-		if err != nil || current.NameRemovalCount == inode.NameRemovalCount && n.audit.moveCount.Load() == moveCount {
+		if err != nil || current.NameRemovalCount == inode.NameRemovalCount && n.audit.treeGeneration.Load() == generation {
 			return link, false, err
 		}
 	}
@@ -171,8 +234,14 @@ func (n *Namespace) listLiveLinks(inode *Inode) (links []linkPosition, err error
 	return links, err
 }
 
-func (n *Namespace) hasAuditedAncestor(directory object.FileID) (bool, error) {
+// hasAuditedAncestor stops at the directories of visited, which may be nil, and adds the others to it.
+func (n *Namespace) hasAuditedAncestor(directory object.FileID, visited directorySet) (bool, error) {
 	for roots := n.GetAuditRoots(); !roots[directory]; {
+		if visited[directory] {
+			return false, nil
+		} else if visited != nil {
+			visited[directory] = true
+		}
 		inode, err := n.ReadUnlockedInode(directory)
 		if err != nil || directory == RootID {
 			return false, err
@@ -204,7 +273,11 @@ func (n *Namespace) describeLink(id object.FileID) Location {
 			break
 		}
 		if link = (linkPosition{directory: inode.Parent, cookie: inode.cookie}); inode.LinkCount == 0 || inode.hasExtraLinks() {
-			link, _, _ = n.findAuditedLink(id) // After an error, the name is unknown.
+			// After an error, the name is unknown.
+			var isAudited bool
+			if link, isAudited, _ = n.findAuditedLink(id); !isAudited && inode.LinkCount >= minCachedLinkCount {
+				link = n.findAnyLink(inode)
+			}
 		}
 		// The cached bucket can be older than an inode that was read without its lock.
 		var candidates bucket
@@ -217,6 +290,17 @@ func (n *Namespace) describeLink(id object.FileID) Location {
 		}
 	}
 	return Location{link.directory, unknownName}
+}
+
+// findAnyLink returns no link after an error.
+func (n *Namespace) findAnyLink(inode *Inode) linkPosition {
+	if inode.Parent != 0 {
+		return linkPosition{directory: inode.Parent, cookie: inode.cookie}
+	}
+	if links, _ := n.listLiveLinks(inode); len(links) > 0 {
+		return links[0]
+	}
+	return linkPosition{}
 }
 
 func (n *Namespace) describeSnapshotPath(id object.FileID) string {

@@ -44,7 +44,6 @@ func (n *Namespace) moveEntry(caller Credentials, source, target Location, isExc
 	}
 	n.directoryMoveMutex.Lock()
 	defer n.directoryMoveMutex.Unlock()
-	defer n.audit.moveCount.Add(1)
 	ancestors, err := n.ListAncestors(target.Directory)
 	if err != nil {
 		return RenameResult{}, err
@@ -53,6 +52,7 @@ func (n *Namespace) moveEntry(caller Credentials, source, target Location, isExc
 	if err != nil {
 		return RenameResult{}, err
 	}
+	defer n.recordDirectoryMove(slices.Concat(ancestors, formerAncestors))
 	// Both lists end with the common ancestors.
 	for _, ancestor := range slices.Backward(ancestors) {
 		if lastIndex := len(formerAncestors) - 1; lastIndex >= 0 && formerAncestors[lastIndex] == ancestor {

@@ -222,6 +222,7 @@ func (t *transaction) commit(hook BatchHook, file object.FileID) {
 		hook(t.batch, file)
 	}
 	t.namespace.leader.SubmitWithDelta(t.batch, t.namespace.fileCounter, t.fileCountDelta)
+	t.invalidateAuditSearches()
 	for _, written := range t.writtenBuckets {
 		t.namespace.publishBucket(written)
 	}
