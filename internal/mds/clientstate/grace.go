@@ -23,8 +23,8 @@ type Grace struct {
 	startTime time.Time
 	period    time.Duration
 	endTime   time.Time
-	// missing holds the deadline of each client in grace. It is at most
-	// two periods after startTime.
+	// missing holds the deadline of each client in grace. Only RecordProgress moves it
+	// beyond two periods after startTime.
 	missing map[Key]time.Time
 }
 
@@ -66,7 +66,15 @@ func (g *Grace) HasClient(client Key) bool {
 // RecordReclaim postpones the deadline of a client that started late and is
 // still reclaiming, so that it keeps its remaining opens, locks and reports.
 func (g *Grace) RecordReclaim(now time.Time, client Key) {
-	duration := min(now.Sub(g.startTime)+min(maxReclaimInterval, g.period), 2*g.period)
+	g.extendPeriod(client, min(now.Sub(g.startTime)+min(maxReclaimInterval, g.period), 2*g.period))
+}
+
+// RecordProgress is RecordReclaim without a limit, for a client that reclaims each of its opens and locks only once.
+func (g *Grace) RecordProgress(now time.Time, client Key) {
+	g.extendPeriod(client, now.Sub(g.startTime)+min(maxReclaimInterval, g.period))
+}
+
+func (g *Grace) extendPeriod(client Key, duration time.Duration) {
 	if deadline, found := g.missing[client]; found && duration > deadline.Sub(g.startTime) {
 		g.missing[client] = g.startTime.Add(duration)
 	}

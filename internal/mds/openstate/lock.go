@@ -1,6 +1,7 @@
 package openstate
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -71,10 +72,14 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 	if request.LateReclaimer != 0 && !isLockCovered(f.expiredLocks[request.LateReclaimer], request.Lock) {
 		return nfs4.StateID{}, nfs4.ErrReclaimConflict
 	}
-	defer t.notifyWaiters(f)
+	isRepeated := f.findWaiter(request, owner.name) < len(f.waiters)
 	granted := rangelock.Set{request.Lock}
 	h.usesLocks = true
 	err = t.admitLockWithSize(f, request, owner.name, parent)
+	// A poll that is denied again changes neither the locks nor the queue. Those of a long queue would keep the file locked.
+	if _, isConflict := errors.AsType[*ConflictError](err); !isConflict || !isRepeated || !request.IsBlocking || len(f.waiters) < longQueueLength {
+		defer t.notifyWaiters(f)
+	}
 	isAdmitted := err == nil
 	if !isAdmitted && request.IsReclaim {
 		granted, err = f.reduceReclaim(h, request, owner.name)
@@ -83,6 +88,10 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 		return nfs4.StateID{}, err
 	}
 	locks := owner.locks.ReplaceRange(request.Lock.Range, granted...)
+	var recordedCount int
+	if h.unreclaimed != nil {
+		recordedCount = len(h.unreclaimed.locks)
+	}
 	if t.exceedsLockLimit(h, owner, locks) || (isAdmitted && h.unreclaimed != nil && !h.unreclaimed.coverLock(request.Lock)) {
 		return nfs4.StateID{}, nfs4.ErrNoSpc
 	}
@@ -97,7 +106,11 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 	if !request.IsReclaim {
 		t.recordLockGrant(f, request.Client, request.Lock.IsExclusive)
 	}
-	t.saveRecord(f, h)
+	if h.unreclaimed != nil && len(h.unreclaimed.locks) == recordedCount {
+		t.updateLockCount(h) // The record stays that of the previous term.
+	} else {
+		t.saveRecord(f, h)
+	}
 	return advanceSequence(&owner.stateID), nil
 }
 

@@ -14,6 +14,8 @@ const (
 	lockClaimTimeout = time.Second
 	// queueCheckInterval is the longest time between two calls of notifyWaiters while a waiter is grantable.
 	queueCheckInterval = 3 * lockClaimTimeout / 2
+	// longQueueLength is the length from which a poll does not check the whole queue.
+	longQueueLength = 32
 	// maxLockWaiterCount limits the queue of one file. Further requests poll without a position.
 	maxLockWaiterCount = 4096
 )

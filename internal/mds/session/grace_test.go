@@ -63,3 +63,18 @@ func TestWithheldReplyExtendsGraceAcrossReconnection(t *testing.T) {
 	f.advanceTime(time.Minute)
 	require.False(t, f.HasClient(key))
 }
+
+func TestGraceOfAGoClientLastsAsLongAsItsReclaim(t *testing.T) {
+	f := newFixture(t)
+	_, key := f.connectAndComplete(original)
+	f = f.restartAndRun(time.Second)
+	f.connect(original)
+	for range 3 * clientstate.DefaultGracePeriod / time.Second {
+		require.True(t, f.IsInGrace(key))
+		f.findClient(key).renewLease()
+		f.findClient(key).isReclaiming.Store(true)
+		f.advanceTime(time.Second)
+	}
+	f.advanceTime(10 * time.Second)
+	require.False(t, f.HasClient(key))
+}

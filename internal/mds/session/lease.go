@@ -65,7 +65,11 @@ func (m *Manager) Tick(now time.Time) {
 	m.lastTick.Store(&tick{time: lastTickTime.Add(elapsed), pausedDuration: m.measureProcessPauses(now)})
 
 	for _, c := range m.clientByID {
-		if c.isReclaiming.Swap(false) {
+		switch {
+		case !c.isReclaiming.Swap(false):
+		case c.getProfile().Has(clientstate.UsesWriteBack):
+			m.grace.RecordProgress(m.toServiceTime(now), c.key)
+		default:
 			m.grace.RecordReclaim(m.toServiceTime(now), c.key)
 		}
 	}
