@@ -2,7 +2,6 @@ package mds
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -180,11 +179,7 @@ func (s *service) run() {
 		"quota accounting": s.namespace.RunQuotaAccounting, "trash collection": s.trash.Run,
 		"snapshot collection": s.snapshots.RunCollection, "snapshot scheduling": s.snapshots.RunSchedules,
 	} {
-		tasks.Go(func() {
-			if err := run(s.ctx); s.ctx.Err() == nil && !errors.Is(err, metastore.ErrNotLeader) {
-				s.config.Logger.Error(name+" has stopped", "error", err)
-			}
-		})
+		tasks.Go(func() { runBackgroundTask(s.ctx, s.config.Logger, name, run) })
 	}
 }
 

@@ -48,6 +48,8 @@ type Manager struct {
 	ctx context.Context
 	// creationToken holds one value while no snapshot is being created. RunCollection adds the first.
 	creationToken chan struct{}
+	// hasIssuedToken belongs to RunCollection, which is called again after an error.
+	hasIssuedToken bool
 	// collectionDue and schedulesChanged wake RunCollection and RunSchedules.
 	collectionDue, schedulesChanged chan struct{}
 
@@ -92,10 +94,13 @@ func (m *Manager) RunCollection(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if err := m.deleteInterruptedWork(); err != nil {
-		return err
+	if !m.hasIssuedToken {
+		if err := m.deleteInterruptedWork(); err != nil {
+			return err
+		}
+		m.hasIssuedToken = true
+		m.creationToken <- struct{}{}
 	}
-	m.creationToken <- struct{}{}
 	for {
 		for _, snapshot := range m.Namespace.ListSnapshots(namespace.SnapshotDeleting) {
 			if err := m.Namespace.CollectSnapshot(ctx, snapshot, m.ReleaseClosedFile); err != nil {
