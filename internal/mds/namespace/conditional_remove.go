@@ -25,9 +25,9 @@ func (i *Inode) GetVersion() FileVersion {
 	return FileVersion{ID: i.ID, Revision: i.Change + uint64(i.LinkCount), AccessTime: i.AccessTime}
 }
 
-// GetLatestPossibleAccess returns an upper bound of the time of the last read, which RecordAccess may have omitted.
-func (i *Inode) GetLatestPossibleAccess() time.Time {
-	return time.Unix(0, i.AccessTime).Add(accessTimeResolution)
+// GetLeastIdleTime returns a lower bound of the time since the last read, which RecordAccess may have omitted.
+func (i *Inode) GetLeastIdleTime(getAge func(timestamp int64) time.Duration) time.Duration {
+	return max(getAge(i.AccessTime), 0) - accessTimeResolution
 }
 
 // RemoveVersion moves the name at the clean filePath to the trash, if it refers to expected, which must be no directory.

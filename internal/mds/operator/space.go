@@ -26,7 +26,7 @@ func (b *Backend) ReadTreePage(ctx context.Context, query admin.TreeQuery) (admi
 	if len(query.Cursors) > admin.MaxTreeCursorCount {
 		return admin.TreePage{}, fmt.Errorf("%w: %d cursors, expected at most %d", admin.ErrBadRequest, len(query.Cursors), admin.MaxTreeCursorCount)
 	}
-	builder := treePageBuilder{filter: query.Filter, now: time.Now(), page: admin.TreePage{UsageByUID: map[uint32]admin.QuotaAmount{}}}
+	builder := treePageBuilder{filter: query.Filter, now: time.Now(), getAge: b.Namespace.GetAge, page: admin.TreePage{UsageByUID: map[uint32]admin.QuotaAmount{}}}
 	if query.Filter != nil {
 		builder.namePattern, _ = namepattern.Parse(string(query.Filter.NamePattern)) // A malformed pattern matches nothing.
 	}
@@ -80,6 +80,7 @@ type treePageBuilder struct {
 	filter      *admin.FileFilter
 	namePattern namepattern.Pattern
 	now         time.Time
+	getAge      func(timestamp int64) time.Duration
 	page        admin.TreePage
 }
 
@@ -102,15 +103,20 @@ func (p *treePageBuilder) addFile(location namespace.Location, inode *namespace.
 	p.page.Entries = append(p.page.Entries, entry)
 }
 
+// getLeastAge keeps a wall clock that is ahead from making a file look old.
+func (p *treePageBuilder) getLeastAge(timestamp int64) time.Duration {
+	return min(p.now.Sub(time.Unix(0, timestamp)), p.getAge(timestamp))
+}
+
 func (p *treePageBuilder) matchesFile(name string, inode *namespace.Inode) bool {
 	switch filter := p.filter; {
 	case filter.Type != nil && modeByFileType[inode.Type] != *filter.Type,
 		filter.UID != nil && inode.UID != *filter.UID,
 		filter.LargerThan != nil && (inode.Type != namespace.TypeRegular || inode.Size <= *filter.LargerThan),
-		filter.UnmodifiedFor != nil && p.now.Sub(time.Unix(0, inode.ModifyTime)) <= *filter.UnmodifiedFor,
+		filter.UnmodifiedFor != nil && p.getLeastAge(inode.ModifyTime) <= *filter.UnmodifiedFor,
 		// A kernel follows a cached symbolic link, and opens a FIFO or a socket, without a request.
 		filter.UnaccessedFor != nil && inode.Type != namespace.TypeRegular && inode.Type != namespace.TypeDirectory,
-		filter.UnaccessedFor != nil && p.now.Sub(inode.GetLatestPossibleAccess()) <= *filter.UnaccessedFor:
+		filter.UnaccessedFor != nil && inode.GetLeastIdleTime(p.getLeastAge) <= *filter.UnaccessedFor:
 		return false
 	}
 	return p.namePattern == nil || p.namePattern.Matches(name)
