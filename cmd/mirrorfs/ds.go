@@ -17,6 +17,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/addresslist"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/fstab"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/nodename"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/supervisor"
@@ -123,6 +124,11 @@ func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) error {
 func (f *dsFlags) completeConfig(ctx context.Context, global *globalFlags) (err error) {
 	if err := f.applyHostDefaults(global); err != nil {
 		return err
+	}
+	if f.config.FastDirectory != "" {
+		if err := fstab.CheckMounted(f.config.FastDirectory); err != nil {
+			return err
+		}
 	}
 	logger := global.newLogger()
 	if f.disks.selectedDirectory != "" {

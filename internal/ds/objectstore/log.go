@@ -243,7 +243,7 @@ func (l *writeLog) runWriter() {
 		group := l.nextSync
 		l.writeQueue()
 		// A measurement may wait for the disk, and the many replies of a large batch would delay the next one.
-		needsIsolation := group != nil && l.needsIsolation()
+		needsIsolation := group != nil && l.currentBatch.needsIsolation(l.writer.files.meter, l.isolatedLatency, l.isolationTime)
 		repliesEarly := l.currentBatch.isLarge() || needsIsolation
 		if group != nil && repliesEarly {
 			go l.completeGroup(group)

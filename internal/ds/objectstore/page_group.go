@@ -103,6 +103,10 @@ type pageGroup struct {
 	pageReference
 	versionList
 	pageByVersion map[pageVersion]*page
+	// counts is nil until isLive needs it. It then covers the listed versions outside isChanging.
+	counts *blockCounts
+	// isChanging has the versions that this pageGroup has made mutable or removed.
+	isChanging map[pageVersion]bool
 }
 
 // versionShift leaves room for every page number in the position of a key.
@@ -170,8 +174,11 @@ func (g *pageGroup) storeCopy(version pageVersion, original *page) *page {
 
 func (g *pageGroup) getMutablePage(version pageVersion) (*page, error) {
 	current, isMutable, err := getValue(g.store.index, makeVersionKey(g.pageReference, version), decodePage)
-	if err != nil || isMutable && current.needsBackup {
-		return current, err
+	if err != nil {
+		return nil, err
+	}
+	if g.uncountVersion(version, current); isMutable && current.needsBackup {
+		return current, nil
 	}
 	return g.storeCopy(version, current), nil
 }
@@ -189,6 +196,9 @@ func (g *pageGroup) setReferenceCount(version pageVersion, count uint64) {
 	if isListed && g.versions[index].referenceCount == count {
 		return
 	}
+	if !isListed && !g.isChanging[version] {
+		g.counts = nil
+	}
 	g.versions = slices.Concat(g.versions[:index], []countedVersion{{version, count}}, g.versions[index+int(encodeBool(isListed)):])
 	g.storeList()
 }
@@ -199,20 +209,6 @@ func (g *pageGroup) markShared(pointers ...blockPointer) {
 		g.sharedEnd = max(g.sharedEnd, pointer.getOccupiedLocation()+1)
 	}
 	g.storeList()
-}
-
-// isLive reports whether a listed version points to the location of pointer, which one has just lost or is about to gain.
-func (g *pageGroup) isLive(block uint64, pointer blockPointer) (bool, error) {
-	if pointer.getOccupiedLocation() >= g.sharedEnd {
-		return false, nil
-	}
-	for _, counted := range slices.Backward(g.versions) {
-		other, err := g.getPage(counted.version)
-		if err != nil || other.getPointer(block).getOccupiedLocation() == pointer.getOccupiedLocation() {
-			return true, err
-		}
-	}
-	return false, nil
 }
 
 // releaseBlock follows the removal of pointer from a version.
@@ -248,6 +244,7 @@ func (g *pageGroup) removeReference(version pageVersion) error {
 		return nil
 	}
 	removed, err := g.getPage(version)
+	g.uncountVersion(version, removed)
 	g.versions = slices.DeleteFunc(slices.Clone(g.versions), func(counted countedVersion) bool { return counted.version == version })
 	g.storeList()
 	g.store.index.setValue(makeVersionKey(g.pageReference, version), nil)
@@ -273,6 +270,7 @@ func (g *pageGroup) acquirePrivatePage(entry pageEntry) (_ pageVersion, current 
 	if len(g.versions) > 0 {
 		version = g.versions[len(g.versions)-1].version + 1
 	}
+	g.uncountVersion(version, nil)
 	current = g.storeCopy(version, current)
 	g.setReferenceCount(version, 1)
 	g.markShared(current.pointers...)

@@ -55,7 +55,7 @@ const MaxServiceStateBytes = 1024
 
 // Config configures a Store.
 type Config struct {
-	// Directory is created if absent. The store uses only the names LOCK, reserve and segments
+	// Directory is created if absent. The store uses only the names LOCK, latency-probe, reserve and segments
 	// in it, and those that start with superblock, index or rolled-back.
 	Directory string
 	// FastDirectory, if not empty, is an existing directory on a faster device, which several stores may share;
@@ -99,8 +99,11 @@ type Store struct {
 	index     *index
 	pageLists openPageLists
 	undo      undoLog
+	// blockCounts spares the search of a page group with many versions.
+	blockCounts blockCountCache
 	// extents is nil unless the store is hybrid.
-	extents *extentWriter
+	extents      *extentWriter
+	latencyProbe latencyProbe
 	// backup receives each checkpoint of index, and is read only by a rebuild.
 	backup *index
 	// initialBackupSequence is that of the backup's checkpoint at Open.
@@ -201,6 +204,7 @@ func recoverStore(config *Config) (*Store, error) {
 	s.background.Go(func() { s.runNeighborScrubs(ctx) })
 	s.background.Go(func() { s.runUnreadableRetries(ctx) })
 	s.background.Go(func() { s.runAudit(ctx) })
+	s.background.Go(func() { s.stopOnError(s.runLatencyProbes(ctx)) })
 	return s, nil
 }
 
@@ -337,7 +341,7 @@ func (s *Store) GetStatistics() Statistics {
 		LiveBytes:     totals.liveBytes,
 		ObjectCount:   uint64(s.objectCount.Load()),
 		IsFull:        isFull,
-		SyncLatency:   max(s.log.getSyncLatency(), s.extents.getHungDuration()),
+		SyncLatency:   max(s.log.getSyncLatency(), s.extents.getHungDuration(), s.latencyProbe.getLatency(s.files.meter)),
 		DamageCount:   s.damageCount.Load(),
 		Damaged:       slices.Clone(*s.damagedObjects.Load()),
 	}

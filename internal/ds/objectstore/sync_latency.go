@@ -44,14 +44,13 @@ func (b batch) estimateLatency(meter *diskMeter, writeCount int) time.Duration {
 }
 
 // needsIsolation reports whether reads may hide a slow disk. estimateLatency assumes that they
-// delayed the current batch, but a disk that serves requests in parallel can be slow for each.
-func (l *writeLog) needsIsolation() bool {
+// delayed the batch, but a disk that serves requests in parallel can be slow for each.
+func (b batch) needsIsolation(meter *diskMeter, isolatedLatency time.Duration, isolationTime time.Time) bool {
 	interval := isolationInterval
-	if l.isolatedLatency > control.SlowSyncLatency {
+	if isolatedLatency > control.SlowSyncLatency {
 		interval = slowIsolationInterval
 	}
-	return l.writer.files.meter.readCount.Load() > l.currentBatch.initialReadCount &&
-		time.Since(l.currentBatch.startTime) > control.SlowSyncLatency && time.Since(l.isolationTime) > interval
+	return meter.readCount.Load() > b.initialReadCount && time.Since(b.startTime) > control.SlowSyncLatency && time.Since(isolationTime) > interval
 }
 
 // measureIsolatedLatency times a small write while no read competes with it. It releases l.mutex meanwhile.
