@@ -84,8 +84,8 @@ func (c *Collector) takeShortages() (shortages []request) {
 	return shortages
 }
 
-// findWriterDeficits returns the bytes that waiting writers lack on each server whose trash can supply them.
-func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]uint64, error) {
+// findWriterDeficits returns the largest deficit of a waiting writer on each server whose trash can supply them.
+func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]recovery.Deficit, error) {
 	// An entry appears shortly after its bytes are counted, so a census accounts only for those of the previous check.
 	addedBytes := c.previousAddedBytes
 	c.previousAddedBytes = c.Namespace.GetAddedTrashBytes()
@@ -112,15 +112,15 @@ func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]
 	if err != nil {
 		return nil, err
 	}
-	deficitByStore := map[object.StoreID]uint64{}
+	deficitByStore := map[object.StoreID]recovery.Deficit{}
 	for _, shortage := range shortages {
 		selected := shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes <= releasableByStore[deficit.Store] })
 		if selected == nil && isKnown && c.getBytesKeptForGrace() == 0 {
 			shortage.wait.isRefused.Store(true)
 		}
 		for _, deficit := range selected {
-			if deficit.Bytes > 0 {
-				deficitByStore[deficit.Store] = max(deficitByStore[deficit.Store], deficit.Bytes)
+			if deficit.Bytes > deficitByStore[deficit.Store].Bytes {
+				deficitByStore[deficit.Store] = deficit
 			}
 		}
 	}

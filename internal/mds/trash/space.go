@@ -19,6 +19,8 @@ const (
 	goalFreePercent = 15
 	// reportDelay is the time in which a deletion reaches a data server and shows in its free space.
 	reportDelay = 2 * time.Second
+	// A purge needs a deficit in estimateCount consecutive estimates, because each omits the deletions that begin during its call.
+	estimateCount = 3
 	// The entries whose blocks other files hold are examined again after rescanPauseFactor times the duration of their scan.
 	rescanPauseFactor = 20
 )
@@ -62,19 +64,28 @@ func (c *Collector) computeDeficit(view *serverregistry.View, freeBytes, missing
 	return deficitBytes
 }
 
-// findDeficits returns the bytes to free on each server, given those that waiting writers lack. The unfinished deletions count as free space.
-func (c *Collector) findDeficits(ctx context.Context, writerDeficitByStore map[object.StoreID]uint64) map[object.StoreID]int64 {
-	shortStores := map[object.StoreID][]object.ID{}
+// findDeficits returns the bytes to free on each server, given what waiting writers lack. The unfinished deletions count as free space.
+func (c *Collector) findDeficits(ctx context.Context, writerDeficitByStore map[object.StoreID]recovery.Deficit) map[object.StoreID]int64 {
+	deficitByStore := map[object.StoreID]int64{}
 	for _, view := range c.Registry.ListViews() {
-		if !c.isPurgePending(view.Store) && c.computeDeficit(view, int64(view.Health.FreeBytes), int64(writerDeficitByStore[view.Store])) > 0 {
-			shortStores[view.Store] = nil
+		deficitBytes := c.computeDeficit(view, int64(view.Health.FreeBytes), int64(writerDeficitByStore[view.Store].Bytes))
+		if !c.isPurgePending(view.Store) && deficitBytes > 0 {
+			deficitByStore[view.Store] = deficitBytes
 		}
 	}
-	deficitByStore := map[object.StoreID]int64{}
-	for store, estimate := range c.requestEstimates(ctx, shortStores) {
-		missingBytes := int64(writerDeficitByStore[store]) - int64(estimate.PendingBytes)
-		if deficitBytes := c.computeDeficit(c.Registry.GetView(store), int64(estimate.FreeBytes), missingBytes); deficitBytes > 0 {
-			deficitByStore[store] = deficitBytes
+	for range estimateCount {
+		shortStores := map[object.StoreID][]object.ID{}
+		for store := range deficitByStore {
+			shortStores[store] = nil
+		}
+		clear(deficitByStore)
+		for store, estimate := range c.requestEstimates(ctx, shortStores) {
+			// The deletions that a writer has waited for may have ended since its request.
+			requested := writerDeficitByStore[store]
+			gainedBytes := max(int64(estimate.PendingBytes), int64(estimate.FreeBytes)-int64(requested.Server.FreeBytes))
+			if deficitBytes := c.computeDeficit(c.Registry.GetView(store), int64(estimate.FreeBytes), int64(requested.Bytes)-gainedBytes); deficitBytes > 0 {
+				deficitByStore[store] = deficitBytes
+			}
 		}
 	}
 	return deficitByStore
@@ -98,7 +109,7 @@ func (c *Collector) freeSpace(ctx context.Context) error {
 	position := int64(math.MaxInt64)
 	for store := range scan.bytesByStore {
 		// A repair may have moved older entries to the server of a waiting writer.
-		if cursor := c.cursorByStore[store]; writerDeficitByStore[store] > 0 || !cursor.expiryTime.IsZero() && startTime.After(cursor.expiryTime) {
+		if cursor := c.cursorByStore[store]; writerDeficitByStore[store].Bytes > 0 || !cursor.expiryTime.IsZero() && startTime.After(cursor.expiryTime) {
 			delete(c.cursorByStore, store)
 		}
 		position = min(position, c.cursorByStore[store].position)
