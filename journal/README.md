@@ -223,6 +223,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Snapshots prolonged the scrub](snapshots-prolong-scrub.md)
 - [A server with clones crashed after the loss of both indexes](lost-indexes-crash-server.md)
 - [The cleaning of many clones stopped their reads](many-clones-stall-cleaner.md)
+- [A hybrid store watched only its SSD](fast-directory-hides-hard-disk.md)
+- [Deleted versions kept a server from freeing space](deleted-versions-block-freeing.md)
 
 </details>
 

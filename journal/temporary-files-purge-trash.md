@@ -20,3 +20,14 @@ bytes of each unfinished deletion, and was not built. The first script is an int
 **Fourth attempt, not kept.** The purge began only if the space stayed below 10% until 2 s after the deletions that were pending at first had finished.
 The Linux script passed 3 of 3 runs, but the first still failed 1 of 3, with 10 purged files. Without the change it failed 2 of 2, with 24 and 45. Steady
 deletions can keep a disk over 90% full for that long, and each second of delay exposes Linux writers to `ENOSPC`.
+
+## The exact count
+
+**Fix.** Before a purge, the collector sends a server its unfinished deletions with [`EstimateRelease`](trash-purged-for-shared-blocks.md). The server adds those whose pages it has yet
+to remove, and returns the free space after all of them. Truncates do not count, so they suppress no purge.
+
+**First attempt.** One estimate passed 74 of 74 runs of a build with more logging, but failed 1 of 1 beside 16 other scripts, with 10 purged files. That cause was not traced. Reading
+gave two: a writer's request can be older than the end of the deletions that it waited for, and an estimate omits the deletions that begin during its call. The request is now compared with the
+present free space, and a purge needs three consecutive estimates.
+
+**Cost.** Up to three calls before each purge. **Test.** The first script purged 67 of 80 files on 4edff959.
