@@ -4,7 +4,8 @@
 
 **Cause.** A file with `O_RDWR` got a truncate gate only after a `write`. A local resize holds the inode's lock just as well, and can wait for a short fill under it.
 
-**Fix.** A local truncate or `fallocate` counts as that write.
+**Fix.** A local truncate or `fallocate` counts as that write, once the file has a cached page. Counting every resize lost data in
+`client/push-loses-direct-read`, because a program sizes its output before it maps it.
 
 **Test.** `client/concurrent-truncates-fail-reads`.
 

@@ -13,8 +13,9 @@ import (
 const capabilityXattrName = "security.capability"
 
 // expectChanges ends mayOnlyBeMapped. It belongs to a request under the inode's lock, from which the gate of a truncate that is already announced borrows that lock.
+// A resize before the first page does not count, because it usually prepares a mapping.
 func (fs *fileSystem) expectChanges(n *node) {
-	if n.readWriterCount.Load() > 0 {
+	if n.mayOnlyBeMapped() {
 		fs.updateGate(n, func(*truncateGate) { n.isWriteExpected.Store(true) })
 	}
 }

@@ -46,7 +46,6 @@ func (fs *fileSystem) extendFile(interrupted <-chan struct{}, header *fuse.InHea
 func (fs *fileSystem) beginExtension(ctx context.Context, n *node) error {
 	if !n.mayOnlyBeMapped() {
 		n.beginHold(resizingHolder)
-		fs.expectChanges(n)
 		return nil
 	}
 	n.beginHold(preparingHolder)
