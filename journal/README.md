@@ -420,6 +420,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A refused read lock downgraded the caller's write lock](refused-lock-downgrades-held-lock.md)
 - [A restart after a close cost the next holder its lock](restart-after-close-loses-next-lock.md)
 - [A listing let a locked read end early](listing-lets-locked-read-end-early.md)
+- [A truncate ran after its lock was lost](lost-lock-holder-truncates.md)
 
 </details>
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
@@ -41,13 +42,35 @@ func (c *Client) setAttributes(ctx context.Context, handle Handle, file *File, u
 		}
 	}
 	args := &nfs4.SetAttrArgs{Attributes: update.toWire()}
-	return c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
+	call := c.callForAttributes
+	if file != nil {
+		call = file.callForAttributes
+	}
+	return call(ctx, func(compound *nfs4client.Compound) {
 		if file != nil && update.Size != nil {
 			args.StateID = file.getStateID()
 		}
 		location{base: handle}.appendTo(compound)
 		compound.Add(args, &nfs4.SetAttrResult{})
 	})
+}
+
+// callForAttributes is that of the client for a change through f. It sends no change once f has failed,
+// because a recovery during the call can lose a lock of f, and keep the open whose stateid the change uses.
+func (f *File) callForAttributes(ctx context.Context, build func(*nfs4client.Compound)) (Attributes, error) {
+	var failure atomic.Pointer[error]
+	attributes, err := f.state.client.callForAttributes(ctx, func(compound *nfs4client.Compound) {
+		if err := f.lockAndCheckAccess(nfs4.ShareAccessBoth); err != nil {
+			failure.Store(&err)
+			compound.Add(&f.state.putFH, nil)
+		} else {
+			build(compound)
+		}
+	})
+	if err := failure.Load(); err != nil {
+		return Attributes{}, *err
+	}
+	return attributes, err
 }
 
 // adjustAttributeChangeCount must be called without the mutex.
@@ -169,7 +192,7 @@ func (a *attachedChange) sendCompound() {
 func (a *attachedChange) buildCompound(compound *nfs4client.Compound) {
 	a.state.update.AppendOperations(compound)
 	a.updateEnd = len(compound.Operations)
-	if a.ctx.Err() != nil || !a.canFollow(compound.Operations[1:]) {
+	if a.ctx.Err() != nil || a.file != nil && a.file.lockAndCheckAccess(nfs4.ShareAccessBoth) != nil || !a.canFollow(compound.Operations[1:]) {
 		return
 	}
 	args := &nfs4.SetAttrArgs{Attributes: a.update.toWire()}

@@ -36,7 +36,7 @@ func (f *File) changeSize(ctx context.Context, build func(*nfs4client.Compound))
 	if err := f.saveWrites(ctx); err != nil {
 		return Attributes{}, err
 	}
-	return f.state.client.callForAttributes(ctx, build)
+	return f.callForAttributes(ctx, build)
 }
 
 // FindData returns the first offset from offset on that is not in a hole, or ENXIO. Like
