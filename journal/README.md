@@ -625,6 +625,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A directory that was restored twice refused its own file](twice-restored-directory-refuses-old-file.md)
 - [After an upgrade, a hard link could not be restored from the trash](upgrade-blocks-trash-restore-of-link.md)
 - [The trash was purged for blocks that other files hold](trash-purged-for-shared-blocks.md)
+- [trash restore --to failed at a file limit](trash-restore-to-fails-at-file-limit.md)
 
 </details>
 
@@ -751,6 +752,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [The documented migration left differences, and exposed its top directory](migration-leaves-differences.md)
 - [The purge took symbolic links in use](purge-deletes-symlink-in-use.md)
 - [A pattern matched from the middle of a UTF-8 character](find-name-splits-utf8-character.md)
+- [A healthy cluster under load was Degraded](load-degrades-healthy-members.md)
+- [A repeated table of the configuration was ignored](repeated-table-is-ignored.md)
 
 </details>
 

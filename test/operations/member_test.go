@@ -3,7 +3,6 @@ package operations
 import (
 	"fmt"
 	"os/exec"
-	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
 func (c *testCluster) waitForMembers(expectedStates ...admin.MemberState) admin.Status {
@@ -45,9 +43,7 @@ func TestEveryMemberCanBeReplacedInTurn(t *testing.T) {
 		require.NoError(t, c.StartNode(member.Name))
 	}
 	c.waitForAllMembers()
-	// A follower is catching up whenever the other one has acknowledged a commit first.
-	inSync := regexp.MustCompile(`Member 3: +\S+, (follower|leader)`)
-	harness.WaitUntil(t, "status prints member 3 as a follower or the leader", func() bool { return inSync.MatchString(c.runCommand("status")) })
+	require.Regexp(t, `Member 3: +\S+, (follower|leader)`, c.runCommand("status"))
 	for _, member := range members {
 		c.requireContent("/"+member.Name, []byte(member.Name))
 	}

@@ -2,10 +2,19 @@ package metastore
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+)
+
+// One follower commits each entry, so under load the other one is usually a few entries behind.
+// It is caught up if it acknowledges those within acknowledgmentTimeout.
+const (
+	acknowledgmentTimeout      = 500 * time.Millisecond
+	acknowledgmentPollInterval = 2 * time.Millisecond
 )
 
 // PeerStatus is the leader's view of another member.
@@ -15,6 +24,8 @@ type PeerStatus struct {
 	IsReachable, IsCaughtUp bool
 	// ReachesAllPeers means that the member's latest report lists a link to both others.
 	ReachesAllPeers bool
+	// isAcknowledging means that only the acknowledgment of the latest entries keeps the member from being caught up.
+	isAcknowledging bool
 }
 
 // GetPeerStatuses returns the other members by ID. The map is empty unless this member leads.
@@ -23,10 +34,19 @@ func (s *Store) GetPeerStatuses(ctx context.Context) (map[uint64]PeerStatus, err
 		// The node goroutine may be waiting for the disk.
 		return map[uint64]PeerStatus{}, nil
 	}
-	return queryNode(ctx, s, func() (map[uint64]PeerStatus, error) { return s.node.getPeerStatuses(), nil })
+	commitIndex, err := queryNode(ctx, s, func() (uint64, error) { return s.node.state.Commit, nil })
+	for deadline := time.Now().Add(acknowledgmentTimeout); err == nil; time.Sleep(acknowledgmentPollInterval) {
+		var statuses map[uint64]PeerStatus
+		statuses, err = queryNode(ctx, s, func() (map[uint64]PeerStatus, error) { return s.node.getPeerStatuses(commitIndex), nil })
+		isAwaited := slices.ContainsFunc(slices.Collect(maps.Values(statuses)), func(peer PeerStatus) bool { return peer.isAcknowledging })
+		if !isAwaited || time.Now().After(deadline) {
+			return statuses, err
+		}
+	}
+	return nil, err
 }
 
-func (n *node) getPeerStatuses() map[uint64]PeerStatus {
+func (n *node) getPeerStatuses(commitIndex uint64) map[uint64]PeerStatus {
 	statuses := map[uint64]PeerStatus{}
 	if n.leadership == nil {
 		return statuses
@@ -34,11 +54,13 @@ func (n *node) getPeerStatuses() map[uint64]PeerStatus {
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if other := n.peersByID[id]; other != nil {
 			member, isVoter := n.leadership.getProgress(id)
+			isFollowing := progress.State == tracker.StateReplicate && member.IsTrusted && isVoter
 			statuses[id] = PeerStatus{
 				Version:         other.report.Version.String(),
 				IsReachable:     other.outbox != nil && slices.Contains(other.report.ConnectedPeerIDs[:], n.config.MemberID),
 				ReachesAllPeers: !slices.Contains(other.report.ConnectedPeerIDs[:], 0),
-				IsCaughtUp:      progress.State == tracker.StateReplicate && progress.Match >= n.state.Commit && member.IsTrusted && isVoter,
+				IsCaughtUp:      isFollowing && progress.Match >= commitIndex,
+				isAcknowledging: isFollowing && progress.Match < commitIndex && other.outbox != nil,
 			}
 		}
 	})

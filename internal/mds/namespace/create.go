@@ -25,6 +25,8 @@ type CreateRequest struct {
 	SymlinkTarget string
 	// Verifier, if not nil, is stored with a regular file.
 	Verifier *[8]byte
+	// IgnoresQuotaLimit is for an operator's restore, which may exceed a quota.
+	IgnoresQuotaLimit bool
 }
 
 func (r *CreateRequest) check() error {
@@ -62,8 +64,10 @@ func (n *Namespace) Create(
 	if err := caller.CheckPermission(target.directory, permissionChangeEntries); err != nil {
 		return Inode{}, ChangeInfo{}, err
 	}
-	if err := t.admitFile(n.quotas.find(target.directory.quota.id), QuotaAmount{FileCount: 1}); err != nil {
-		return Inode{}, ChangeInfo{}, err
+	if !request.IgnoresQuotaLimit {
+		if err := t.admitFile(n.quotas.find(target.directory.quota.id), QuotaAmount{FileCount: 1}); err != nil {
+			return Inode{}, ChangeInfo{}, err
+		}
 	}
 	now := n.Now()
 	inode := t.insertInode(n.makeInode(id, target.directory, &request, now))

@@ -208,7 +208,7 @@ func (b *Backend) createDirectories(directoryPath, originalPath string, ancestor
 		original = namespace.Inode{Mode: ancestors[0].Mode, UID: ancestors[0].UID, GID: ancestors[0].GID, ACLs: ancestors[0].ACLs}
 	}
 	directory, _, err = b.Namespace.Create(namespace.Credentials{}, parent.ID, path.Base(directoryPath), namespace.CreateRequest{
-		Type: namespace.TypeDirectory,
+		Type: namespace.TypeDirectory, IgnoresQuotaLimit: true,
 		Attributes: namespace.Attributes{
 			Mode: &original.Mode, UID: &original.UID, GID: &original.GID,
 			AccessACL: new(original.ACLs.GetAccessOrMode(original.Mode)), DefaultACL: new(original.ACLs.GetDefault()),

@@ -111,6 +111,9 @@ func parseSettings(content []byte) ([]setting, error) {
 		for parts := expression.Key(); parts.Next(); {
 			names, line = append(names, string(parts.Node().Data)), parser.Shape(parts.Node().Raw).Start.Line
 		}
+		if expression.Kind == unstable.ArrayTable {
+			return nil, fmt.Errorf("%d: list of tables [[%[2]s]], expected one table [%[2]s] with an array for each repeated key", line, strings.Join(names, "."))
+		}
 		if expression.Kind != unstable.KeyValue {
 			tableNames = names
 			continue
