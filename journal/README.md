@@ -168,6 +168,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A dead job's truncate cut its retry's output](abandoned-change-runs-late.md)
 - [A delayed request to the operator API ran after its call had ended](delayed-operator-request.md)
 - [A wrong wall clock emptied the trash and reordered deletions](wall-clock-steps.md)
+- [A slow or cut-off writer lost unsaved writes that conflicted with nothing](slow-writer-after-restart.md)
 - [One error stopped a background task for the whole term](background-task-stops-at-error.md)
 - [Many locks outlasted grace, and many waiters stopped all grants](many-locks-and-waiters.md)
 - [Reads of a file with many links stalled a cluster with an audited tree](audit-search-of-many-links.md)

@@ -36,5 +36,5 @@ One run of each case, with a lease of 4 s and a writer that stays cut off:
 | The opener is cut off until its lease ends, with or without MDS restarts | Saved | `ErrDataLost` |
 | The opener stays connected, and the MDS restarts before and after the grace period | Saved | `ErrDataLost` |
 
-The original run had all clients paused through two restarts, which fits, but its logs are gone. Not fixed: an open without that layout would cost each new file a round trip, and the MDS cannot
+The original run had all clients paused through two restarts, which fits, but its logs are gone. [A later fix](slow-writer-after-restart.md) covers the second row. Not fixed at first: an open without that layout would cost each new file a round trip, and the MDS cannot
 tell an early LAYOUTGET from one for a write. `TestUnsavedOverwriteFailsAfterOpenerLosesItsLease` ends both leases by eviction, and has the plain open as its control.

@@ -85,6 +85,12 @@ func (f *ScriptedFile) ReclaimOpen() {
 	f.openStateID = opened.StateID
 }
 
+// DeclareUnsavedWrites follows ReclaimOpen.
+func (f *ScriptedFile) DeclareUnsavedWrites() {
+	f.cluster.t.Helper()
+	f.mustCall(newOperation(&nfs4.ReclaimLayoutArgs{Epoch: nfs4.UnsavedWritesEpoch}, new(nfs4.ReclaimLayoutResult)))
+}
+
 // TryLock sends one LOCK for a write lock of the whole file.
 func (f *ScriptedFile) TryLock() error {
 	args := &nfs4.LockArgs{Type: nfs4.LockWrite, Length: nfs4.LengthToEOF, IsNewOwner: true, StateID: f.openStateID}

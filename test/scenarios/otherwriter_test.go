@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -139,13 +140,20 @@ func TestUnsavedOverwriteFailsAfterSecondCutOffWriter(t *testing.T) {
 	require.Equal(t, "CD..", readLogFile(t, c))
 }
 
-// This is an open issue: an open with O_CREATE takes a write grant, whose revocation counts as a write although none has followed.
-func TestUnsavedOverwriteFailsAfterOpenerLosesItsLease(t *testing.T) {
+// An open with O_CREATE takes a write grant, whose revocation must not count as a write.
+func TestCutOffWriterKeepsOverwriteAfterOpenerLosesItsLease(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		flag          int
-		expectedError error
-	}{"plain open": {os.O_RDWR, nil}, "open with O_CREATE": {os.O_RDWR | os.O_CREATE, client.ErrDataLost}} {
+		flag                     int
+		isRestarted, isByteSaved bool
+		expectedContent          string
+		expectedError            error
+	}{
+		"plain open":                 {flag: os.O_RDWR, expectedContent: "...A"},
+		"open with O_CREATE":         {flag: os.O_RDWR | os.O_CREATE, expectedContent: "...A"},
+		"then a restart":             {flag: os.O_RDWR | os.O_CREATE, isRestarted: true, expectedContent: "...A"},
+		"opener saves the same byte": {flag: os.O_RDWR | os.O_CREATE, isRestarted: true, isByteSaved: true, expectedContent: "...B", expectedError: client.ErrDataLost},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clustertest.Options{DataServerCount: 2})
 			cutOff := func(w *logWriter, clientName string) {
@@ -159,10 +167,18 @@ func TestUnsavedOverwriteFailsAfterOpenerLosesItsLease(t *testing.T) {
 			_, err := writer.WriteAt([]byte("A"), 3)
 			require.NoError(t, err)
 			opener := newLogWriter(t, c, "opener", test.flag)
+			if test.isByteSaved {
+				_, err = opener.WriteAt([]byte("B"), 3)
+				require.NoError(t, errors.Join(err, opener.Sync()))
+			}
 			cutOff(opener, "opener")
 			defer opener.Restore(c.MDSAddresses()...)
+			if test.isRestarted {
+				c.RestartMDS()
+			}
 			writer.Restore(c.MDSAddresses()...)
 			require.ErrorIs(t, writer.Close(), test.expectedError)
+			require.Equal(t, test.expectedContent, readLogFile(t, c))
 		})
 	}
 }

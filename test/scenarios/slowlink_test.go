@@ -82,6 +82,26 @@ func TestWriterSurvivesLateReplyToLayoutReturn(t *testing.T) {
 	writer := host.CreateFile("file", []byte("saved"))
 	other := c.NewScriptedClient("other").OpenFile("file")
 	writer.ReturnLayoutWithUnsavedWrites()
+	requireLateGrant(t, host, writer, other)
+}
+
+// The writer is slow to ask for its first grant after the restart.
+func TestWriterSurvivesLateRequestAfterRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, RecallTimeout: 3 * time.Second})
+	host := c.NewScriptedClient("writer")
+	writer := host.CreateFile("file", []byte("saved"))
+	c.RestartMDS()
+	host.Connect()
+	other := c.NewScriptedClient("other").OpenFile("file")
+	writer.ReclaimOpen()
+	writer.DeclareUnsavedWrites()
+	host.CompleteReclaim()
+	requireLateGrant(t, host, writer, other)
+}
+
+// requireLateGrant checks that the next grant stays reserved for writer while its host sends heartbeats for replyDelay.
+func requireLateGrant(t *testing.T, host *harness.ScriptedClient, writer, other *harness.ScriptedFile) {
 	deadline := time.Now().Add(replyDelay)
 	var heartbeats errgroup.Group
 	heartbeats.Go(func() (err error) {

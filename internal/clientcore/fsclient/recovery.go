@@ -123,7 +123,7 @@ func collectOpenReclaims(s *fileState, tasks *taskList) {
 		}
 		task := &openTask{file: file, claim: nfs4.ClaimPrevious}
 		if file == s.findOpen(nfs4.ShareAccessWrite) {
-			task.layout = reclaim
+			task.layout, task.hasUnsavedWrites = reclaim, s.writes.log.GetRecordCount() > 0
 		}
 		tasks.add(file.credential, task)
 	}
@@ -137,7 +137,8 @@ type openTask struct {
 	// method is zero in a reclaim.
 	method reopenMethod
 	// layout, if not nil, follows the reclaim of the open.
-	layout *layoutReclaim
+	layout           *layoutReclaim
+	hasUnsavedWrites bool
 }
 
 func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
@@ -150,6 +151,9 @@ func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
 	compound.Add(&args, &t.result)
 	if t.layout != nil {
 		compound.Add(&t.layout.args, &t.layout.result)
+	}
+	if t.hasUnsavedWrites {
+		compound.Add(&nfs4.ReclaimLayoutArgs{Epoch: nfs4.UnsavedWritesEpoch}, &nfs4.ReclaimLayoutResult{})
 	}
 }
 

@@ -46,6 +46,10 @@ func (m *Manager) ReclaimOpen(client clientstate.Key, file object.FileID) {
 func (m *Manager) ReclaimLayout(client clientstate.Key, file object.FileID, args *nfs4.ReclaimLayoutArgs) (isValid bool) {
 	layoutID := parseStateID(args.StateID)
 	m.notifyFile(file, func(entry *filestate.Entry) {
+		if args.Epoch == nfs4.UnsavedWritesEpoch {
+			entry.File.RecordUnsavedWrites(client)
+			return
+		}
 		isValid = m.checkWriteQuota(entry, client) == nil && entry.File.ReclaimLayout(client, layoutID, args.Epoch)
 		if isValid {
 			layout := m.addLayout(entry, client, layoutID)

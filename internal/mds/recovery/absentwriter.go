@@ -116,6 +116,9 @@ func (q *grantQueue) ResumeOverwrites(grant Grant, unsaved object.Range) Grant {
 	case canResume && absent.GrantEpoch != 0:
 		// After a lease expiry the writer has a new key. No grant after GrantEpoch conflicts with unsaved, whoever the holder is.
 		q.Succession.OtherWriterEpoch = min(q.Succession.OtherWriterEpoch, absent.GrantEpoch)
+		if earlier.GrantEpoch != 0 && earlier.canRepeat(unsaved) {
+			q.Succession.OtherWriterEpoch = min(q.Succession.OtherWriterEpoch, earlier.GrantEpoch)
+		}
 	default:
 		return grant
 	}

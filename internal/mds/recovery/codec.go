@@ -29,6 +29,9 @@ const absentGrantVersion = 8
 // savedSequenceVersion is the first one with UnfencedState.SavedSequence and Record.Repetition.
 const savedSequenceVersion = 9
 
+// earlierWriterVersion is the first one with an earlierAbsentWriter.
+const earlierWriterVersion = 10
+
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
@@ -103,6 +106,10 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	}
 	if c.FormatVersion == 0 || c.FormatVersion >= savedSequenceVersion {
 		xdr.Uint32(c, &r.Repetition)
+	}
+	if r.AbsentWriter.Client != 0 && (c.FormatVersion == 0 || c.FormatVersion >= earlierWriterVersion) {
+		r.earlierAbsentWriter.CodeXDR(c)
+		xdr.Uint64(c, &r.earlierAbsentWriter.successorEpoch)
 	}
 }
 

@@ -2,7 +2,7 @@ package recovery
 
 import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 
-// earlierAbsentWriter is the AbsentWriter that the revocation of the grant with successorEpoch has replaced. It is not stored.
+// earlierAbsentWriter is the AbsentWriter that the revocation of the grant with successorEpoch has replaced.
 //
 // Invariant: while Record.AbsentWriter is of that grant, the ChangedRanges of both together
 // cover every byte that another client has written since the earlier revocation.

@@ -30,6 +30,8 @@ type grantQueue struct {
 	hasRefusedWriter bool
 	reservation      reservation
 
+	// unsavedReclaimer has stated in its reclaim that it has unsaved writes, and has had no commit or grant since.
+	unsavedReclaimer clientstate.Key
 	// activityExtension is what extendByActivity has added since the latest grant.
 	activityExtension time.Duration
 	// If hadDeadline, a client had a deadline after the latest Plan, at which
@@ -38,8 +40,7 @@ type grantQueue struct {
 	pausedDuration time.Duration
 
 	// committedWrite is the holder's last committed write. It is zero if the holder may have uncommitted writes of an earlier grant.
-	committedWrite      object.WritePosition
-	earlierAbsentWriter earlierAbsentWriter
+	committedWrite object.WritePosition
 	// earliestWriteTime precedes the writes that the holder has yet to commit. It is in Unix nanoseconds.
 	earliestWriteTime int64
 	damagedWrites     damagedWrites
@@ -112,7 +113,7 @@ func (q *grantQueue) recordHolder(intent Intent, previousEpoch object.Epoch) {
 		q.AbsentWriter = AbsentWriter{}
 	}
 	q.holder = holder{state: holderActive, grantTime: now}
-	q.hasRefusedWriter = false
+	q.hasRefusedWriter, q.unsavedReclaimer = false, 0
 	q.consumeReservation(intent)
 }
 

@@ -23,10 +23,11 @@ type Record struct {
 	// InterruptedWriter lost the latest layout before it had finished, and has the next write grant.
 	InterruptedWriter clientstate.Key
 	// GrantEpoch is the epoch of the latest read-write layout.
-	GrantEpoch    object.Epoch
-	Succession    Succession
-	AbsentWriter  AbsentWriter
-	PendingAppend PendingAppend
+	GrantEpoch          object.Epoch
+	Succession          Succession
+	AbsentWriter        AbsentWriter
+	earlierAbsentWriter earlierAbsentWriter
+	PendingAppend       PendingAppend
 	// sizeLimit outlasts the intent, because the size can yet come to cover its writes; see GetSizeLimit.
 	sizeLimit uint64
 	// RemovedTails lists the grants, oldest first, whose uncommitted writes were removed although every

@@ -44,7 +44,7 @@ func (q *grantQueue) ReturnUnfinished(client clientstate.Key) {
 
 // RecordCommit records that the holder has saved data up to the offset end, so it may reserve further grants.
 func (q *grantQueue) RecordCommit(end uint64) {
-	q.reservation, q.damagedWrites = reservation{}, damagedWrites{}
+	q.reservation, q.damagedWrites, q.unsavedReclaimer = reservation{}, damagedWrites{}, 0
 	// A revoked holder's commit can arrive between its fence and the choice of the source.
 	q.round.recordedSize = max(q.round.recordedSize, end)
 	if q.hasPendingAppend() && end > q.PendingAppend.Offset {
@@ -58,7 +58,7 @@ func (q *grantQueue) ReleaseReservation(client clientstate.Key) {
 	case q.InterruptedWriter == 0 || q.InterruptedWriter != client:
 	case q.IsUnverified && q.Evidence == 0 && !q.HasIntent():
 		// Plan ends it, after the verification that recovers the size.
-		q.reservation.deadline, q.reservation.isReleased = q.environment.Now(), true
+		q.reservation.deadline, q.reservation.isReleased, q.unsavedReclaimer = q.environment.Now(), true, 0
 	default:
 		q.cancelReservation()
 	}
@@ -159,9 +159,21 @@ func (q *grantQueue) getRecallTimeout() time.Duration {
 	return q.timing.RecallTimeout
 }
 
+// RecordUnsavedWrites records that client, which is reclaiming, still has writes to the file that it has not saved.
+func (q *grantQueue) RecordUnsavedWrites(client clientstate.Key) {
+	if q.IsHeldBy(client) || q.InterruptedWriter == client {
+		q.unsavedReclaimer = client
+	}
+}
+
+// hasUnsavedWrites reports whether the interrupted writer is known to need its reserved grant.
+func (q *grantQueue) hasUnsavedWrites() bool {
+	return q.reservation.willRepeat || q.unsavedReclaimer == q.InterruptedWriter && q.unsavedReclaimer != 0
+}
+
 // getReservationTimeout gives a writer that is known to have unsaved writes as long as if it had kept its layout.
 func (q *grantQueue) getReservationTimeout() time.Duration {
-	if q.reservation.willRepeat {
+	if q.hasUnsavedWrites() {
 		return max(q.timing.ReservationTimeout, q.timing.RecallTimeout)
 	}
 	return q.timing.ReservationTimeout
@@ -191,7 +203,7 @@ func (q *grantQueue) extendByActivity(deadline time.Time, client clientstate.Key
 func (q *grantQueue) updateReservationDeadline(now time.Time) time.Time {
 	deadline := cmp.Or(q.reservation.deadline, now.Add(q.getReservationTimeout()))
 	deadline = q.extendByReplyDelay(deadline, q.InterruptedWriter, q.getReservationTimeout())
-	if q.reservation.willRepeat {
+	if q.hasUnsavedWrites() {
 		deadline = q.extendByActivity(deadline, q.InterruptedWriter, q.getReservationTimeout())
 	}
 	// A writer in grace may not have found the new leader yet, so its timeout has not started.
@@ -204,7 +216,7 @@ func (q *grantQueue) updateReservationDeadline(now time.Time) time.Time {
 // RecordRefusal records that client was refused a grant permanently, and so discards its unfinished writes.
 func (q *grantQueue) RecordRefusal(client clientstate.Key) {
 	if q.InterruptedWriter == client {
-		q.reservation.willRepeat = false
+		q.reservation.willRepeat, q.unsavedReclaimer = false, 0
 		q.round.notBefore = time.Time{}
 	}
 }

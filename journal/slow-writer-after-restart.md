@@ -1,0 +1,15 @@
+# A slow or cut-off writer lost unsaved writes that conflicted with nothing
+
+Both were open issues of the previous release, from the project's own tests.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Under overload, appends got `EIO` through a failure of a data server and an MDS restart. | After a restart, a writer had a fixed 3 s to ask for its reserved grant, because the MDS [did not know](slow-client-loses-writes.md#what-remains) which files had unsaved writes. | The client says so in its reclaim. Its messages then extend the reservation as they do without a restart. |
+| A cut-off client got `ErrDataLost` after [another had only opened its file](second-cutoff-discards-overwrite.md#an-open-without-a-write), and both had lost their leases. | The first writer's ranges were kept, but only in memory, and only for its former key. | They are stored with the file, and apply to any key. |
+
+**Tests.** `TestWriterSurvivesLateRequestAfterRestart`, with a scripted client, and two cases of `TestCutOffWriterKeepsOverwriteAfterOpenerLosesItsLease` failed before the fixes. The latter
+replaces a test that required the error. The overload of `history/server-loss-in-restart-discards-writes` was not reproduced, so it is not shown that the 3 s were its only cause.
+
+**What remains.** The overwrites still fail if an MDS restart interrupts the opener's grant, because the next term does not know how many writes its commits covered.
+
+**Cost.** After a restart, a slow client with unsaved writes delays the other writers of those files by up to 25 s instead of 3 s. RECLAIM_LAYOUT with epoch 0 is new, and a file's record can hold a second absent writer.
