@@ -17,6 +17,7 @@ last 4,096 indirect writes, and ran what it had forgotten.
   an election nor a bounded table can admit an old request.
 - An attempt waits for a running one of its call, and gets the final result of an earlier one for 2 minutes.
 - A client that gives up without an answer first waits until its ticket has expired.
+- A member without a leader refuses `set-server-state dead` once it knows of one. It could keep that for the next election, at any later time. This was found by reading.
 
 | Option not taken | Reason |
 |---|---|
@@ -24,7 +25,7 @@ last 4,096 indirect writes, and ran what it had forgotten.
 | Numbering the indirect writes of each data server | It needs state for each run of a server, and covers no command. |
 
 **What remains.** Results are not stored, so an attempt that an election or a timeout interrupts is run again while its command is still waiting. Those calls are idempotent.
-A killed command's request can start for up to 5 s. A request without a ticket is still run, because commands and data servers of the previous release send none.
+A member that is cut off after such a declaration still forwards it when it returns. A killed command's request can start for up to 5 s. A request without a ticket is still run, because commands and data servers of the previous release send none.
 
 **Tests.** The three scripts failed before the fix. The two commands' scripts now delay each of their requests in turn, because tickets have shifted the numbers.
 `TestDelayedOrRepeatedOperatorRequestHasNoSecondEffect` delays, repeats and cuts off every changing call in a seeded order, also across a restart, and counts the executions in the audit log.

@@ -26,7 +26,7 @@ cache leases, at most 100 ms, and for the witnesses, which already gave `NFS4ERR
 | Waiting until the reminder of such a commit is delivered | After a second restart the client has no session until that reply arrives, which is the same cycle. |
 | Sending each truncate apart from the commit before it | Built first. It costs a request, and two existing tests refused it. |
 
-**Tests.** `mds/replayed-truncate-makes-transfers-stale`, `mds/replayed-truncate-loses-locks`, `mds/replayed-allocation-makes-transfers-stale` and
+**Tests.** `mds/replayed-truncate-makes-transfers-stale`, `mds/replayed-truncate-loses-locks`, `mds/replayed-allocation-makes-transfers-stale`, `mds/replayed-clone-makes-transfers-stale` and
 `mds/replayed-commit-makes-transfers-stale` each failed before the fix. The slowest save after a restart fell from over 5 s to 0.2 s.
 
 **Cost.** AWAIT_PUSHES has a third value of its second argument, which a client sends only after that flag. Until a mount is upgraded, its truncate that shares a request with a commit can

@@ -37,6 +37,8 @@ func (b LeaderlessBackend) SetServerState(ctx context.Context, serverName string
 	err := b.Servers.DeclareDead(ctx, serverName)
 	if errors.Is(err, serverregistry.ErrUnknownServer) {
 		return fmt.Errorf("%w: %w", admin.ErrNotFound, err)
+	} else if errors.Is(err, serverregistry.ErrLeaderElected) {
+		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 	}
 	return err
 }
@@ -66,7 +68,7 @@ func (b LeaderlessBackend) GetStatus(ctx context.Context) (admin.Status, error) 
 	}
 	status.Health = status.AssessHealth()
 	if store.GetStatus().LeaderID != 0 {
-		return status, fmt.Errorf("%w: a leader has been elected meanwhile", admin.ErrUnavailable)
+		return status, fmt.Errorf("%w: %w", admin.ErrUnavailable, serverregistry.ErrLeaderElected)
 	}
 	return status, errors.Join(err, witnessErr)
 }

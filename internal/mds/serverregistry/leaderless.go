@@ -3,6 +3,7 @@ package serverregistry
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,6 +15,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 )
+
+// ErrLeaderElected means that a call for Leaderless must go to the leader.
+var ErrLeaderElected = errors.New("a leader has been elected meanwhile")
 
 // Leaderless stands in for the Registry on a member whose election waits for witnesses. It stores
 // nothing, because a new log entry would prevent the replay of theirs. It is safe for concurrent use.
@@ -91,6 +95,10 @@ func (l *Leaderless) Announce(ctx context.Context, identity control.Identity) er
 func (l *Leaderless) DeclareDead(ctx context.Context, name string) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	// Reset may have run already, and the name would then reach the leader of some later election.
+	if l.Store.GetStatus().LeaderID != 0 {
+		return ErrLeaderElected
+	}
 	views, err := l.loadViews(ctx)
 	if err == nil && !slices.ContainsFunc(views, func(view *View) bool { return view.Name == name }) {
 		return fmt.Errorf("%w %q", ErrUnknownServer, name)
