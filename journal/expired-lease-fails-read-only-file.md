@@ -9,6 +9,6 @@ mount's root, was squashed. Local clusters do not squash root, which hid that.
 the mode anyway. The first two attempts are unchanged, so only a reopen that would have failed costs a request.
 
 **Not fixed.** Another user whose rights were removed since the open still gets `EACCES`. The server has no record of the old open,
-and accepting the client's word would bypass root squash.
+and accepting the client's word would bypass root squash. `access/expired-lease-fails-writer-that-lost-rights` is its expected failure.
 
 **Test.** `access/expired-lease-fails-read-only-file` passed 2 runs of 2; it failed in its finder's runs at 573aadc.

@@ -8,7 +8,7 @@ Both were open issues of the previous release, from the project's own tests.
 | A cut-off client got `ErrDataLost` after [another had only opened its file](second-cutoff-discards-overwrite.md#an-open-without-a-write), and both had lost their leases. | The first writer's ranges were kept, but only in memory, and only for its former key. | They are stored with the file, and apply to any key. |
 
 **Tests.** `TestWriterSurvivesLateRequestAfterRestart`, with a scripted client, and two cases of `TestCutOffWriterKeepsOverwriteAfterOpenerLosesItsLease` failed before the fixes. The latter
-replaces a test that required the error. The overload of `history/server-loss-in-restart-discards-writes` was not reproduced, so it is not shown that the 3 s were its only cause.
+replaces a test that required the error. The overload of `history/server-loss-in-restart-discards-writes` was not reproduced, with either program on two loaded cores, so it is not shown that the 3 s were its only cause.
 
 **What remains.** The overwrites still fail if an MDS restart interrupts the opener's grant, because the next term does not know how many writes its commits covered.
 

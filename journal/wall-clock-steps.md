@@ -12,7 +12,8 @@
 ## The clock history
 
 The leader stores the ranges of wall time that its clock has passed without a step (`mds/clockhistory`). The age of a timestamp is the length of those ranges since
-the clock last showed it. Trash entries, audit entries, the age conditions of `find`, and the hour for which an expired client keeps its locks use that age.
+the clock last showed it. Trash entries, audit entries and the age conditions of `find` use that age.
+The hour for which an expired client keeps its locks and deleted files starts again in each term instead, because those yield to any other client or a shortage of space.
 
 | Option not taken | Reason |
 |---|---|
@@ -27,7 +28,7 @@ one, so a step costs at most one early rotation.
 **What remains.** A new leader whose clock is ahead by under 2 minutes shortens an age by as much. After a step back of over an hour, `trash restore` of a tree can take an earlier
 series of deletions for the latest. `--since` can miss an entry of the previous release whose time is later than the upgrade.
 
-**Tests.** The five scripts failed before the fix. `TestAgeIgnoresTheClockOfOtherTerms` and `TestDeletionsOfAPathStayInOrderAfterAStepOfTheClock` cover elections.
+**Tests.** The five scripts failed before the fix. `TestAgeIgnoresTheClockOfOtherTerms`, `TestExpiredOpenIgnoresTheClockOfThePreviousLeader` and `TestDeletionsOfAPathStayInOrderAfterAStepOfTheClock` cover elections.
 
 **Cost.** An outage of the MDS of over a minute or two extends retentions and `find`'s ages by its length. The leader writes one small record each minute. An audit entry grows by 8 bytes, and a
 `--since` from before the upgrade scans the log from its start. The keyed records have a new version. Speed was not measured.

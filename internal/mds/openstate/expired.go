@@ -46,8 +46,8 @@ func (e *expiredClient) CodeXDR(c *xdr.Codec) {
 	xdr.SliceFunc(c, &e.files, MaxStateIDCount, xdr.Uint64[object.FileID])
 	endSeconds := e.endTime.Unix()
 	if xdr.Int64(c, &endSeconds); c.IsDecoding() {
-		// The clock of the previous leader may have been ahead.
-		e.endTime = time.Now().Add(min(time.Until(time.Unix(endSeconds, 0)), expiredOpenLifetime))
+		// Either leader's wall clock may be wrong, so each term starts the lifetime again.
+		e.endTime = time.Now().Add(expiredOpenLifetime)
 	}
 }
 

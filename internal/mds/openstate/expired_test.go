@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // This is a documented limit; see journal/expired-lease-loses-deleted-file.md.
@@ -24,4 +27,15 @@ func TestExpiredOpenKeepsFileForOneHour(t *testing.T) {
 	}
 	require.True(t, keepsFileAfter(50*time.Minute))
 	require.False(t, keepsFileAfter(11*time.Minute))
+}
+
+func TestExpiredOpenIgnoresTheClockOfThePreviousLeader(t *testing.T) {
+	leader := metastoretest.NewLeader(t)
+	var batch metastore.Batch
+	records.SetValue(&batch, records.MakeKey(records.PrefixExpiredOpens, uint64(holderKey), 1),
+		&expiredClient{ownerID: "holder", files: []object.FileID{testFile}, endTime: time.Now().AddDate(-1, 0, 0)})
+	leader.Submit(&batch)
+	table := loadTable(t, leader, fakeEnvironment{})
+	require.NoError(t, table.SweepExpiredOpens(func(string) bool { return false }, time.Second))
+	require.True(t, table.HasExpiredOpen(testFile))
 }
