@@ -8,6 +8,11 @@ Found by the independent tests of repair and of the data path.
 | `ds/readers-keep-file-from-repair` | A small file that was being read was repaired after 161 others, and now after 22. | Each wake-up of a driver moved it to the end of the queue for a copy slot. | A slot request outlasts wake-ups. |
 | `ds/snapshot-stalls-writer-under-repair` | The writer of a large file stalled for 32 to 59 s. | It waited for the clone's second copy, which also outlived a failed creation. | After 0.5 s the creation takes over that wait. A clone without snapshots ends. |
 | `ds/clone-prevents-end-of-drain` | A drain never ended. | A clone landed on the server after the scan of its files. | A new clone observes its servers. |
+| `ds/failed-snapshot-blocks-later-writer` | In a partition between two data servers, a write waited for the clone of a failed snapshot. | The same clone without snapshots | The same. A clone whose copies keep failing is also made again, because the next one may need none. |
+| `ds/restart-beside-snapshot-purges-trash`, `ds/restart-beside-snapshot-gives-enospc` | A restart of 5 s purged the trash, or gave `ENOSPC`. | The clone omitted the offline mirror, and asked for the space of a full copy. | It requests no space while that mirror may return, and is made again when it does. |
+| `ds/offline-mirror-fails-snapshot-restore` | A large file could never be restored beside an offline mirror. | The timeout of 30 s included its copy. | Progress of that copy restarts the timeout. |
+
+The last three rows are from the second independent test of the core.
 
 ## Wrong guess
 

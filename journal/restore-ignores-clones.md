@@ -9,6 +9,8 @@ Found by the independent tests of the operator's tools, of the documented workfl
 | `snapshot-of-unavailable-file-has-wrong-bytes` | New bytes at the backup's size | The creation shared a file whose size was unknown. | It waits for that file, and fails after 30 s. |
 | `restore-makes-empty-snapshot-file-unreadable` | `EIO` for content without data | Such content has no object to be found. | It gets a content file without mirrors. `verify` and `snapshot restore` accept the empty files that an earlier restore has left without one. |
 | `lost-snapshot-file-blocks-metadata-restore`, `schedule-keeps-lost-files-after-restore` | `wait` never returned. | A retained file without data stayed in the repair queue, and no user can remove it. | The MDS records it as lost in its snapshots, logs that, and destroys it. Its objects become orphans. |
+| `restore-loses-file-replaced-by-cp` | A complete mirror became an orphan. | After a truncate, only a later write proved completeness, and a clone has none. | A complete object that is newer than all of the backup's proves it too, unless its disk is old. |
+| `restore-fails-at-witness-on-former-server` | Every restore failed. | A dedicated witness had the address of a removed data server. | The restore checks what answers, and prints why an address failed. |
 | `ds/snapshot-prevents-rewrite-of-lost-file` | `EIO` for an overwrite | The truncate needed a clone of lost data. | A truncate to 0 records the content as lost, and leaves the objects as orphans. |
 
 The report suggested handing the mirrors of a lost file to the content file. That is impossible, because an object's ID contains its file's.

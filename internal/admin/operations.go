@@ -51,6 +51,8 @@ type DirectoryPosition struct {
 	Path      []byte        `json:"path,omitempty"`
 	Directory object.FileID `json:"directory_id"`
 	Cookie    uint64        `json:"cookie"`
+	// TrashAfter, unless it is nil, selects the trash at and below Path instead, after that entry.
+	TrashAfter *TrashKey `json:"trash_after,omitempty"`
 	// Renames is the zero value at the start of a walk, and then that of the previous page.
 	Renames RenamePosition `json:"renames"`
 }
@@ -206,7 +208,7 @@ func (c *Client) walkMirrorCounts(ctx context.Context, path string, count uint32
 		}
 		renames, fileCount = page.Renames, fileCount+page.FileCount
 		for _, next := range page.Remaining {
-			if next.Cookie != 0 || !isVisited[next.Directory] {
+			if next.Cookie != 0 || next.TrashAfter != nil || !isVisited[next.Directory] {
 				stack, isVisited[next.Directory] = append(stack, next), true
 			}
 		}

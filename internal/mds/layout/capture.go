@@ -53,6 +53,7 @@ func (c *Capture) addPendingClone(holder namespace.Snapshot, clone *fileClone) b
 	if c.ctx.Err() != nil || !c.manager.Namespace.IsBeingCreated(holder.ID) {
 		return false
 	}
+	clone.isFinal = true
 	c.pendingClones = append(c.pendingClones, PendingClone{clone})
 	return true
 }

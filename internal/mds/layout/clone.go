@@ -29,6 +29,11 @@ type fileClone struct {
 	// change and hook join the batch that gives the target its content.
 	change func(target *namespace.Inode) error
 	hook   namespace.BatchHook
+	// onProgress, unless it is nil, is called when the second copy has grown beyond copiedBlockCount.
+	onProgress       func()
+	copiedBlockCount uint64
+	// isFinal means that the source may have changed, so that no new clone can replace this one.
+	isFinal bool
 
 	sourceInode namespace.Inode
 	plan        recovery.ClonePlan
@@ -93,15 +98,31 @@ func (m *Manager) CopyFile(ctx context.Context, client clientstate.Key, source, 
 
 // awaitRedundancy returns recovery.ErrMustWait at the end of ctx. One call may run at a time.
 func (c *fileClone) awaitRedundancy(ctx context.Context, waiter recovery.CloneWaiter) error {
+	for {
+		var alternative recovery.CloneAlternative
+		c.notifyFile(c.source, func(entry *filestate.Entry) { alternative = entry.File.FindCloneAlternative(c.plan, c.outcome) })
+		if c.isFinal {
+			alternative = alternative.WithoutRestart()
+		}
+		if err := c.awaitRepairStep(ctx, waiter, alternative); !errors.Is(err, recovery.ErrMustWait) || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// awaitRepairStep is awaitRedundancy for at most secondCopyCheckInterval.
+func (c *fileClone) awaitRepairStep(ctx context.Context, waiter recovery.CloneWaiter, alternative recovery.CloneAlternative) error {
+	ctx, cancel := context.WithTimeout(ctx, secondCopyCheckInterval)
+	defer cancel()
 	return c.UpdateFile(c.target, func(entry *filestate.Entry) error {
 		entry.File.CloneWaiter = waiter
 		defer func() { entry.File.CloneWaiter = recovery.NoCloneWaiter }()
-		for {
-			err := c.retryUntilAvailable(ctx, entry, func() error { return entry.File.CheckCloneRedundancy(c.outcome) }, nil)
-			if !errors.Is(err, recovery.ErrMustWait) || ctx.Err() != nil || !c.SleepUnlocked(entry, flushPollInterval) {
-				return err
-			}
+		err := c.retryUntilAvailable(ctx, entry, func() error { return entry.File.CheckCloneRedundancy(c.outcome, alternative) }, nil)
+		if blockCount := entry.File.CountCopiedBlocks(); blockCount > c.copiedBlockCount && c.onProgress != nil {
+			c.copiedBlockCount = blockCount
+			c.onProgress()
 		}
+		return err
 	})
 }
 

@@ -20,7 +20,7 @@ import (
 // cloneRetryDelay follows a clone for a snapshot that a data server's failure has interrupted.
 const cloneRetryDelay = 50 * time.Millisecond
 
-// secondCopyCheckInterval is how often a clone that waits for its second copy finds out which snapshots still need it.
+// secondCopyCheckInterval is how often a clone that waits for its second copy examines its source and its snapshots.
 const secondCopyCheckInterval = 500 * time.Millisecond
 
 // contentWait is one request's wait for the clone that snapshots need before the request changes its file.
@@ -165,8 +165,12 @@ func (m *Manager) deleteFailedClone(target object.FileID, cloneErr error) {
 }
 
 // CopySnapshotFile clones version, a regular file in a snapshot, and passes the clone to addName.
-// It returns NFS4ERR_DELAY if the mirrors stay unavailable until the end of ctx.
-func (m *Manager) CopySnapshotFile(ctx context.Context, version object.FileID, addName func(clone object.FileID) error) error {
+// It returns NFS4ERR_DELAY at the end of ctx, or after idleTimeout in which no copy has made progress.
+func (m *Manager) CopySnapshotFile(ctx context.Context, version object.FileID, idleTimeout time.Duration, addName func(clone object.FileID) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idleTimer := time.AfterFunc(idleTimeout, cancel)
+	defer idleTimer.Stop()
 	inode, err := m.Namespace.GetInode(version)
 	if err != nil {
 		return err
@@ -177,7 +181,7 @@ func (m *Manager) CopySnapshotFile(ctx context.Context, version object.FileID, a
 			return err
 		}
 		if inode.Size > 0 {
-			err = m.cloneVersion(ctx, &inode, clone)
+			err = m.cloneVersion(ctx, &inode, clone, func() { idleTimer.Reset(idleTimeout) })
 		}
 		if err == nil {
 			err = addName(clone)
@@ -188,13 +192,14 @@ func (m *Manager) CopySnapshotFile(ctx context.Context, version object.FileID, a
 	}
 }
 
-func (m *Manager) cloneVersion(ctx context.Context, version *namespace.Inode, target object.FileID) error {
+func (m *Manager) cloneVersion(ctx context.Context, version *namespace.Inode, target object.FileID, onProgress func()) error {
 	content, err := m.Namespace.ResolveContent(version.ID)
 	if err != nil {
 		return err
 	}
 	// The content may be longer than version, by a dead writer's unsaved tail.
 	clone := m.newServerClone(content, target, version.Size)
+	clone.onProgress = onProgress
 	if err = m.awaitDecidedContent(ctx, content); err == nil {
 		err = clone.copyContent(ctx)
 	}

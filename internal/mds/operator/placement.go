@@ -133,11 +133,17 @@ func (b *Backend) SetChildMirrorCounts(ctx context.Context, position admin.Direc
 	if err := b.CheckMirrorCount(count); err != nil {
 		return page, fmt.Errorf("%w: %w", admin.ErrBadRequest, err)
 	}
+	if position.TrashAfter != nil {
+		page, err = b.setTrashMirrorCounts(position, count)
+		return page, b.finishChange(ctx, err)
+	}
 	if position.Directory == 0 {
 		inode, err := b.Namespace.ResolvePath(string(position.Path))
 		if err != nil || inode.Type != namespace.TypeDirectory {
 			return page, b.finishCall(ctx, err)
 		}
+		// The walk takes this position last, so it also finds the files that are deleted meanwhile.
+		page.Remaining = append(page.Remaining, admin.DirectoryPosition{Path: position.Path, TrashAfter: &admin.TrashKey{}})
 		position.Directory = inode.ID
 	}
 	if page.Renames = position.Renames; page.Renames.Root == 0 {
@@ -158,6 +164,26 @@ func (b *Backend) SetChildMirrorCounts(ctx context.Context, position admin.Direc
 		}
 	}
 	return page, b.finishChange(ctx, b.setRenamedMirrorCounts(&page, count))
+}
+
+// setTrashMirrorCounts is SetChildMirrorCounts for the files that only the trash keeps.
+func (b *Backend) setTrashMirrorCounts(position admin.DirectoryPosition, count uint32) (page admin.ChildPage, err error) {
+	page.Renames = position.Renames
+	entries, err := b.Namespace.ListTrash(string(position.Path), toTrashKey(*position.TrashAfter), childPageLength)
+	if len(entries) == childPageLength {
+		last := &entries[len(entries)-1]
+		page.Remaining = []admin.DirectoryPosition{{Path: position.Path, TrashAfter: &admin.TrashKey{Path: []byte(last.Path), DeletionTime: last.DeletionTime}}}
+	}
+	for _, entry := range entries {
+		inode, err := b.Namespace.GetInode(entry.Inode.ID)
+		if err == nil && inode.IsOnlyInTrash() {
+			err = b.setInodeMirrorCount(inode.ID, inode.Type, count)
+		}
+		if err != nil && !errors.Is(err, syscall.ESTALE) {
+			return page, err
+		}
+	}
+	return page, err
 }
 
 // setRenamedMirrorCounts handles the files that were renamed in the tree since page.Renames, and advances that.

@@ -127,6 +127,8 @@ func (p ClonePlan) isClone(result FenceResult) bool {
 type CloneOutcome struct {
 	// complete are those of clones that have content.
 	clones, complete []*Mirror
+	// stores are the servers of clones.
+	stores []object.StoreID
 	// content is nil if all clones are damaged. Each may then have the only copy of some block.
 	content *object.Status
 	// omitsBlockSource means that a mirror of the source has no clone. No repair of the target can take damaged blocks from it.
@@ -141,6 +143,7 @@ func (f *File) EvaluateClone(plan ClonePlan, fences []Fence, results []FenceResu
 		if clone == nil || !plan.isClone(results[index]) {
 			continue
 		}
+		outcome.stores = append(outcome.stores, clone.Store)
 		if outcome.clones = append(outcome.clones, clone); outcome.content == nil && status.DamagedBlockCount == 0 {
 			outcome.content = &status
 		}
@@ -194,10 +197,46 @@ func (f *File) DropStagedObjects(staged []Location) {
 	})
 }
 
+// CloneAlternative says what another clone of a source could gain over one that lacks its second copy.
+type CloneAlternative struct {
+	// omitsMirror means that a complete mirror has no clone, and is on a server that has space and is not dead.
+	omitsMirror bool
+	// isAvailable means that a new clone would have two sources. hasNewSource means that one of them has returned since the plan.
+	isAvailable, hasNewSource bool
+}
+
+// WithoutRestart returns a for a caller that cannot clone again.
+func (a CloneAlternative) WithoutRestart() CloneAlternative {
+	return CloneAlternative{omitsMirror: a.omitsMirror}
+}
+
+// FindCloneAlternative is called on the source of the clone with plan and outcome.
+func (t *mirrorTrust) FindCloneAlternative(plan ClonePlan, outcome CloneOutcome) (alternative CloneAlternative) {
+	current, err := t.PlanClone(plan.size)
+	alternative.omitsMirror = t.findMirror(func(mirror *Mirror) bool {
+		server := t.getServer(mirror)
+		return mirror.IsComplete() && server.State != ServerDead && !server.IsFull && !slices.Contains(outcome.stores, mirror.Store)
+	}) != nil
+	alternative.isAvailable = err == nil && len(current.sources) >= MinimumMirrorCount
+	alternative.hasNewSource = alternative.isAvailable && slices.ContainsFunc(current.sources, func(source Location) bool {
+		return !slices.ContainsFunc(plan.sources, func(earlier Location) bool { return earlier.Store == source.Store && earlier.Boot == source.Boot })
+	})
+	return alternative
+}
+
+// CountCopiedBlocks returns the data blocks that the current round has found on the incomplete mirrors.
+func (f *File) CountCopiedBlocks() (blockCount uint64) {
+	for _, target := range f.selectMirrors(func(mirror *Mirror) bool { return !mirror.IsComplete() }) {
+		blockCount += target.round.status.DataBlockCount
+	}
+	return blockCount
+}
+
 // CheckCloneRedundancy returns nil once the file survives the loss of a failure domain, and ErrMustWait while its repair can lead there.
-// outcome is that of the file's CompleteClone.
-func (f *File) CheckCloneRedundancy(outcome CloneOutcome) error {
+// outcome is that of the file's CompleteClone. ErrCloneFailed asks for a new clone, which may need no copy.
+func (f *File) CheckCloneRedundancy(outcome CloneOutcome, alternative CloneAlternative) error {
 	f.ObserveServers()
+	isStalled := f.round.stalledVersion != 0
 	switch {
 	case len(f.Mirrors) == 0 || f.countDomains(f.selectMirrors((*Mirror).IsComplete)) >= MinimumMirrorCount && !f.IsUnverified:
 		return nil
@@ -207,7 +246,10 @@ func (f *File) CheckCloneRedundancy(outcome CloneOutcome) error {
 		return nil // No repair can improve it.
 	case len(f.selectWitnessedMirrors()) == 0:
 		return ErrCloneFailed
-	case f.round.stalledVersion != 0:
+	case alternative.omitsMirror && (alternative.hasNewSource || alternative.isAvailable && isStalled),
+		alternative.isAvailable && f.findMirror((*Mirror).isSuspended) != nil:
+		return ErrCloneFailed
+	case isStalled && !alternative.omitsMirror: // An outage is never a lack of space.
 		return f.explainShortage()
 	}
 	return ErrMustWait

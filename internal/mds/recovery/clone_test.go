@@ -21,6 +21,26 @@ func (f *fixture) requireNoClonePlan() {
 	require.ErrorIs(f.t, err, ErrMustWait)
 }
 
+// cloneTo gives the empty file target the content of f.
+func (f *fixture) cloneTo(target *fixture, minCopyCount int) (ClonePlan, CloneOutcome) {
+	f.t.Helper()
+	plan, err := f.PlanClone(f.size)
+	require.NoError(f.t, err)
+	staged, err := target.StageClone(plan)
+	require.NoError(f.t, err)
+	fences := plan.ListFences(staged)
+	var results []FenceResult
+	for _, fence := range fences {
+		target.statuses[fence.Store] = f.statuses[fence.Store]
+		results = append(results, FenceResult{Status: f.statuses[fence.Store], Prefix: object.NewWholePrefix(plan.epoch)})
+	}
+	outcome, err := target.EvaluateClone(plan, fences, results, minCopyCount)
+	require.NoError(f.t, err)
+	target.CompleteClone(outcome)
+	target.size = f.size
+	return plan, outcome
+}
+
 func TestCloneWaitsUntilTheWritesOfARevokedWriterAreDecided(t *testing.T) {
 	f := newVerifiedFile(t, 2)
 	f.requireGrant(writer)
@@ -73,13 +93,22 @@ func TestCloneOfDifferingMirrorsPrefersTheFullServer(t *testing.T) {
 func TestCloneOnADrainingServerIsRelocated(t *testing.T) {
 	source, target := newVerifiedFile(t, 2), newFixture(t, 2)
 	target.servers[storeA].IsDraining = true
-	plan, err := source.PlanClone(source.size)
-	require.NoError(t, err)
-	staged, err := target.StageClone(plan)
-	require.NoError(t, err)
-	result := FenceResult{Status: source.statuses[storeA], Prefix: object.NewWholePrefix(plan.epoch)}
-	outcome, err := target.EvaluateClone(plan, plan.ListFences(staged), []FenceResult{result, result}, MinimumMirrorCount)
-	require.NoError(t, err)
-	target.CompleteClone(outcome)
+	source.cloneTo(target, MinimumMirrorCount)
 	require.Equal(t, EvidenceRelocation, target.Evidence)
+}
+
+func TestCloneThatOmitsAnOfflineMirrorWaitsForItInsteadOfRequestingSpace(t *testing.T) {
+	source, target := newVerifiedFile(t, 2), newFixture(t, 2)
+	source.setState(storeB, ServerDown)
+	for _, store := range target.ListStores() {
+		target.servers[store].IsFull = store != storeA
+	}
+	plan, outcome := source.cloneTo(target, 1)
+	target.runToEnd(true)
+	checkRedundancy := func() error { return target.CheckCloneRedundancy(outcome, source.FindCloneAlternative(plan, outcome)) }
+	require.ErrorIs(t, checkRedundancy(), ErrMustWait)
+	source.setState(storeB, ServerUp)
+	require.ErrorIs(t, checkRedundancy(), ErrCloneFailed)
+	source.setState(storeB, ServerDead)
+	require.ErrorIs(t, checkRedundancy(), ErrNoSpace)
 }

@@ -139,13 +139,19 @@ func (f *backupFile) isComplete(found foundObject) bool {
 // That holds even if the backup does not list the object, or its disk has been rolled back.
 func (f *backupFile) provesCompleteness(found foundObject) bool {
 	if truncateEpoch := f.record.Succession.TruncateEpoch; truncateEpoch > f.record.GrantEpoch {
-		// Further truncates raise no epoch, so only a write is known to follow them all.
-		return found.prefix.IsWhole() && found.status.WriteEpoch > truncateEpoch
+		// Further truncates raise no epoch, so only a write, or an object from after the backup, is known to follow them all.
+		_, isListed := f.findMirror(found)
+		isNewObject := !isListed && !found.isRolledBack && found.id.Serial > truncateEpoch && found.prefix.Epoch > truncateEpoch && f.isNewerThanMirrors(found)
+		return found.prefix.IsWhole() && (found.status.WriteEpoch > truncateEpoch || isNewObject)
 	}
 	// The fence that found a mirror lost had already marked it as complete.
 	mirror, isListed := f.findMirror(found)
 	mayBeLost := isListed && mirror.Coverage == recovery.CoverageLost && found.status.WriteEpoch <= f.record.GrantEpoch
 	return found.prefix.IsWhole() && found.prefix.Epoch > f.record.GrantEpoch && !mayBeLost
+}
+
+func (f *backupFile) isNewerThanMirrors(found foundObject) bool {
+	return !slices.ContainsFunc(f.record.Mirrors, func(mirror recovery.Mirror) bool { return mirror.Serial > found.id.Serial })
 }
 
 // isOlderThanBackup reports whether found differs from the verified content without a later write or a truncate.

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -83,8 +84,8 @@ func connectServers(ctx context.Context, config Config, clusterID uint64, stored
 	}
 	for store, server := range stored {
 		if serverByStore[store] == nil && !server.IsRetired && !isNamePresent[server.Name] && !slices.ContainsFunc(config.SkippedServers, admin.DataServer{Name: server.Name}.HasName) {
-			problems = append(problems, fmt.Errorf("data server %q does not answer at %s; start it, give its new address, or skip it",
-				server.Name, server.ControlAddress))
+			problems = append(problems, fmt.Errorf("data server %q does not answer at %s; start it, give its new address, or skip it: %w",
+				server.Name, server.ControlAddress, cmp.Or(failures[slices.Index(addresses, server.ControlAddress)], errors.New("another data server has that address"))))
 		}
 	}
 	for index, address := range addresses {
@@ -103,6 +104,9 @@ func connectServer(ctx context.Context, address string, tlsConfig *tls.Config) (
 		return nil, err
 	}
 	identity, err := client.Identify(ctx)
+	if err == nil && identity.IsDedicatedWitness() {
+		err = errors.New("a dedicated witness has that address")
+	}
 	for err == nil && identity.IsProbed {
 		time.Sleep(identifyInterval)
 		if identity, err = client.Identify(ctx); err != nil {

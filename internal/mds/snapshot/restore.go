@@ -241,10 +241,8 @@ func (r *restoration) restoreFile(location namespace.Location, file *namespace.I
 	if file.Type != namespace.TypeRegular {
 		return r.restoreName(location, version, 0)
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, cloneTimeout)
-	defer cancel()
 	var restored object.FileID
-	err = r.Layouts.CopySnapshotFile(ctx, version, func(clone object.FileID) (err error) {
+	err = r.Layouts.CopySnapshotFile(r.ctx, version, cloneTimeout, func(clone object.FileID) (err error) {
 		restored, err = r.restoreName(location, version, clone)
 		return err
 	})
