@@ -293,6 +293,7 @@ func (c *compound) executeFrom(firstIndex int) {
 			c.extendScope(op, status)
 			if status == nfs4.OK {
 				c.holdReplyOfChange(op.args)
+				c.maskDirectoryChanges(result)
 			}
 		}
 		c.reply.AppendResult(op.opcode, status, result)

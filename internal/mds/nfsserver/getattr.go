@@ -107,6 +107,9 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 	}
 	attributes.Type = nfs4.FileType(inode.Type)
 	attributes.Change, attributes.Size = inode.Change, inode.Size
+	if inode.Type == namespace.TypeDirectory {
+		attributes.Change ^= c.getDirectoryChangeMask()
+	}
 	attributes.FileID, attributes.MountedOnFileID = uint64(inode.ID), uint64(inode.ID)
 	attributes.Mode, attributes.LinkCount = inode.Mode, inode.LinkCount
 	attributes.RawDevice = nfs4.DeviceNumber(inode.Device)
