@@ -28,6 +28,9 @@ func (c *compound) executeOperation(args nfs4.Args) (xdr.Value, error) {
 	if err := c.checkMetadataSpace(args); err != nil {
 		return nil, err
 	}
+	if err := c.checkChangeByName(args); err != nil {
+		return nil, err
+	}
 	if err := c.admitBarrierOperation(args); err != nil {
 		return nil, err
 	}

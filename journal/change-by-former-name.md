@@ -1,0 +1,17 @@
+# truncate, chmod and unlink reached a renamed file
+
+- **Found by** the review of the documented limits. It had no script.
+- **Symptom:** another host renamed a file or its directory, and wrote a new one under that name. For up to 60 s, a Linux host's `truncate`, `chmod` and `setxattr` by that name changed the renamed file.
+  Below a renamed directory, so did `unlink` and `rename`.
+- **Cause:** only an OPEN was [checked for former names](linux-opens-lost-name.md).
+- **Fix:** such a request gets `NFS4ERR_STALE` once, after which the system call looks up its whole path. A call on a descriptor is not repeated, so a file that the host has open is exempt. `truncate` is not, because it alone sends no open's stateid.
+- **Rejected:** a refusal of each call, with 2 s for its repetition. A repetition that is told to wait would outlast that, and fail. For the same reason, forgotten removals refuse only one call, not one for each file.
+- **Cost:** one more walk of the path for each changed file, for up to a minute after a rename that the host has not seen. Each such request reads the ancestors' inodes, which was not measured.
+- **What remains:** a call on a directory; `chmod` and `setxattr` of a file that the host has open; and a call by a former name after one by a valid or relative path has taken the refusal.
+  By the source, a call fails with `ESTALE` if the MDS restarts between its refusal and its repetition.
+- **Test:** `linux/change-by-former-name-reaches-renamed-file` failed on 4edff959, and passes relayed and direct, also after a restart.
+
+## ftruncate without a lock
+
+`nfs_setattr` drops a size that equals the cached one, so the MDS gets the request of `touch -m`, or for `truncate` none at all. No reply makes Linux send the size.
+An error was not built: it would truncate nothing either, and fail `touch -m` of any file that another host is extending. `linux/unlocked-truncate-does-nothing` fails alike on Linux's own server.
