@@ -37,7 +37,7 @@ func (m *Manager) createLinuxState() {
 		Registry: m.Registry, Records: m.FlushRecords, Flushes: m.flushes, ProbeClient: m.probeClient,
 	})
 	m.tails = tails.NewTracker(m.ctx, tails.Config{
-		Leader: m.Leader, Files: m.Files, Namespace: m.Namespace, GetProfile: m.Sessions.GetProfile, Logger: m.Logger,
+		Leader: m.Leader, Files: m.Files, Namespace: m.Namespace, GetProfile: m.Sessions.GetProfile, HasClient: m.Sessions.HasClient, Logger: m.Logger,
 		GetBacklog:      func(client clientstate.Key) *flushbarrier.Backlog { return &m.getClient(client).backlog },
 		IncrementChange: func(entry *filestate.Entry) error { return m.recordUncommittedWrites(entry, 0, 0) },
 	})

@@ -86,6 +86,8 @@ type Layouts interface {
 	// RefreshAttributes makes the size and the change attribute cover the writes
 	// that a Linux host has flushed without a LAYOUTCOMMIT. The size for client must be at least minimumSize.
 	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) (minimumSize uint64, err error)
+	// FinalizeSize ends the writes of other clients that could later extend the size that a Linux host gets at its OPEN for writing.
+	FinalizeSize(ctx context.Context, client clientstate.Key, file object.FileID) error
 	// QuerySyncedSize returns the size that RefreshAttributes would give, or 0 if no mirror can tell. It waits for no flush.
 	QuerySyncedSize(ctx context.Context, file object.FileID) uint64
 	// HasOfflineMirror reports whether a write layout of file would start a repair.

@@ -318,6 +318,10 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 		if err := o.setAttributes(file, size, namespace.Attributes{HasWriteOpen: true}); err != nil {
 			return err
 		}
+	} else if o.request.Access&openstate.ShareWrite != 0 && !o.request.IsCreator && o.profile.Has(clientstate.CachesAttributes) && o.isSystemCall() {
+		if err := o.layouts.FinalizeSize(o.ctx, o.client, file); err != nil {
+			return err
+		}
 	}
 	// The reads themselves may come from the client's cache.
 	if o.request.Access&openstate.ShareRead != 0 && !o.request.IsReclaim && !o.request.IsCreator {

@@ -31,6 +31,7 @@ type Config struct {
 	Files      *filestate.Table
 	Namespace  *namespace.Namespace
 	GetProfile func(clientstate.Key) clientstate.Profile
+	HasClient  func(clientstate.Key) bool
 	GetBacklog func(clientstate.Key) *flushbarrier.Backlog
 	// IncrementChange increments the change attribute of a file.
 	IncrementChange func(*filestate.Entry) error
@@ -56,6 +57,18 @@ func (t *Tracker) CommitPrefix(client clientstate.Key, file object.FileID, lengt
 		return nil
 	}
 	defer t.Files.Unlock(entry)
+	// A host that has lost its lease returns as another client, and commits its earlier WRITEs without repeating them.
+	for _, writer := range entry.HiddenTail.ListWriters() {
+		if writer != client && !t.HasClient(writer) {
+			if err := t.commitFlush(entry, writer, length); err != nil {
+				return err
+			}
+		}
+	}
+	return t.commitFlush(entry, client, length)
+}
+
+func (t *Tracker) commitFlush(entry *filestate.Entry, client clientstate.Key, length uint64) error {
 	endOffset := min(length, entry.HiddenTail.GetFlushEnd(client))
 	if err := t.AwaitQueuedWrites(entry, endOffset); err != nil {
 		return err
