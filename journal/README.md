@@ -355,6 +355,10 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A file got its former size after its mirrors had timed out](timed-out-mirrors-hide-synced-size.md)
 - [After a touch, a Linux host's close moved the mtime](touch-makes-linux-close-move-mtime.md)
 - [O_TRUNC through a former name still destroyed the renamed file](truncating-open-escapes-name-history.md)
+- [A new lease hid a synced write](new-lease-hides-synced-write.md)
+- [A rewritten file kept the tail of a dead writer](rewrite-keeps-tail-of-dead-writer.md)
+- [truncate, chmod and unlink reached a renamed file](change-by-former-name.md)
+- [A direct host's close lost mapped stores](relayed-mappable-descriptors.md)
 - [A restart during a size refresh cost a Linux host its locks](restart-in-size-refresh-loses-lock.md)
 - [A removal that the history lacked counted as none](unknown-removal-counts-as-none.md)
 

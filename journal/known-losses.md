@@ -32,7 +32,7 @@ The relayed runs of rows 52 to 54 and 79 follow them: all 84 passed at 081a30b4.
 | 50 | FUSE: a direct read into a mapping is lost | `O_RDWR` descriptors are cached, and an unlock drops nothing. | [Limit](../docs/known-issues.md#fuse): an untraced read through `O_DIRECT`, or `O_RDWR` with `O_APPEND`, can still be lost. | `read-with-reused-ring-entry-is-lost` 3/3, `push-loses-direct-read` 3/3; invalidate_inode_pages2_range ignores pins (`untraced-direct-read-is-lost`) | [cached-read-write-opens](cached-read-write-opens.md) |
 | 51 | Unlocked Linux appends, and untraced `RWF_APPEND`, overwrite | FUSE only: a push, and `EINTR` for an ambiguous write. | [Limit](../docs/known-issues.md#fuse): an untraced `RWF_APPEND` can overwrite zeros after a truncate or an extension. [Limit](../docs/known-issues.md#linux-nfs-client): the Linux case is unchanged, because WRITE has no append flag. | `linux/unlocked-append-overwrites-other-host` fails alike on knfsd, in every CI run. FUSE: `untraced-append-overwrites`, `racing-appends-overwrite`, `untraced-append-after-truncating-open-overwrites`; fuse_write_flags | [relayed-linux-hosts](relayed-linux-hosts.md), [cache-guard](cache-guard.md) |
 | 54 | Linux: an old size beside a rename, unlink or xattr change | Two reopens beside a rename, an unlink or an xattr change. | [Limit](../docs/known-issues.md#linux-nfs-client): a lock of another file refreshes no size. | Its 6 scripts: direct 3 of 3 on each of 6.1 and 6.12 (two rounds precede the last fixes); relayed 3 of 3 on each. `linux/append-under-lock-file-overwrites-other-host` loses 4 of 10 records, and 5 on knfsd | [linux-size-refresh](linux-size-refresh.md), [lock-file-appends](lock-file-appends.md) |
-| 58 | Linux: an interrupted `close` | A host is relayed unless its rule declares `linux-sync`. | [Limit](../docs/known-issues.md#linux-nfs-with-layouts) with `linux-sync`: mapped stores. [Open](../docs/known-issues.md#lost-data): such a host that mounts without `sync`. | `linux/close-without-sync-loses-data` (relayed) and `linux/close-succeeds-with-unsaved-data` (direct, `sync`): 3 of 3 on 6.1 and 6.12 | [relayed-linux-hosts](relayed-linux-hosts.md) |
+| 58 | Linux: an interrupted `close` | A host is relayed unless its rule declares `linux-sync`. | [Open](../docs/known-issues.md#lost-data) with `linux-sync`: mapped stores. [Open](../docs/known-issues.md#lost-data): such a host that mounts without `sync`. | `linux/close-without-sync-loses-data` (relayed) and `linux/close-succeeds-with-unsaved-data` (direct, `sync`): 3 of 3 on 6.1 and 6.12 | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 59 | Linux: a late write-back | The same | The limits of row 58 | `linux/late-write-back-follows-restart`, `linux/two-interrupted-flushes-undo-saved-write`: 3 of 3 on 6.1 and 6.12, relayed without `sync` and direct with it | [relayed-linux-hosts](relayed-linux-hosts.md) |
 | 62 | A revoked write cannot be undone | The mirror returns to the sequence number that the MDS recorded at the revocation, and its server reserves the space for that. | The file still [waits for `accept-unsaved`](../docs/guarantees.md#waits) if an old block is damaged, after a restore of the metadata, on a DS of ca1c134a, and if the mirror missed the query of a commit without receipts. | `TestSavedDataSurvivesDifferentOverwritesOnBothMirrors`, `TestSavedDataSurvivesArbitraryWriteOrder` (real processes), `TestUndoSurvivesStoreFullOfUnconfirmedWrites`: 3 of 3 each; 30,000 simulated schedules | [undo-by-position](undo-by-position.md) |
 | 76 | FUSE: zeros after a truncate | A push drops the last page before the size falls, and a truncate waits until each mount holds its writes back. | [Open](../docs/known-issues.md#wrong-answers-and-rights): zeros, a short count, `EINTR` or SIGBUS on a mount that the truncate has not waited for; old bytes or an old size for milliseconds after a truncate races with an extension. [Limit](../docs/known-issues.md#fuse): a preempted reader. | `truncate-zeroes-spliced-page`, `sendfile-beside-read-writer-gives-zeros`, `read-beside-cached-write-gives-zeros`, `truncate-overtakes-cached-write` | [cache-guard](cache-guard.md) |

@@ -61,3 +61,7 @@ Without evidence, only the timer could protect readers, and it would delay them 
 
 Relaying a host that seems to lack `sync` was not built. No code in `fs/nfs` puts `SB_SYNCHRONOUS` into a request, and the only sign, a late write-back, also follows
 a killed `write`. One canceled job would then cost a correct host its layouts.
+
+No request can show a missing `sync` before the first loss. For each flush of a `close` or an exit, a host with `sync` sends the same requests if its process calls `write` with those bytes at that moment, and is killed where
+the other one returns. Only relaying every `O_WRONLY` descriptor would therefore protect both. The timer is no substitute: these three scripts were marked as failing at ca1c134a too, which had it.
+They run on a falsely declared host, and failed in their one run each: `linux/close-under-false-declaration-loses-data`, `linux/exit-under-false-declaration-skips-flush` and `linux/flushes-under-false-declaration-undo-saved-write`.

@@ -30,7 +30,7 @@ These come from the uses of `NFS_INO_INVALID_SIZE` and from the state manager in
 | Refusing the WRITE | It equals an intended overwrite, and Linux repeats it at the same offset. |
 | Delaying the lock until the cached size expires | The server does not know `acregmax`, which is 60 s by default. |
 | Recalling a delegation of the log | A host with a delegation grants opens and locks by itself. It would need a new one after each recall, and only an OPEN can grant one. |
-| `SEQ4_STATUS_ADMIN_STATE_REVOKED` in the reply to the LOCK | This one would reach the log. But `nfs41_handle_some_state_revoked` marks every open of the host, and tests them one by one while all its calls wait. If the MDS restarts meanwhile, `nfs4_state_mark_reclaim_reboot` skips the marked opens, and the host loses their locks. |
+| `SEQ4_STATUS_ADMIN_STATE_REVOKED` in the reply to the LOCK | This one would reach the log. But `nfs41_handle_some_state_revoked` marks every open of the host, and tests them one by one while all its calls wait. If the MDS restarts meanwhile, `nfs4_state_mark_reclaim_reboot` skips the marked opens, and the host loses their locks. It loses them without a restart too: `nfs4_reset_seqids` discards the lock stateids of each open that it marks, and `nfs4_lock_expired` takes no lock again. |
 
 **Decision.** A log that stays open is the client's limit of an append without a lock, and `linux/append-under-lock-file-overwrites-other-host` is its control.
 The two older scripts now open the log under the lock, as close-to-open requires, and have no mark.

@@ -101,6 +101,12 @@ func (m *mount) runScript(script string) string {
 
 func (m *mount) openFile(name string, flags int) guestFile {
 	m.t.Helper()
+	if flags&unix.O_ACCMODE == unix.O_RDWR && !m.guest.version.isRelayed {
+		// Such a descriptor uses layouts only if a write-only one has preceded it.
+		first := m.openFile(name, flags&^unix.O_ACCMODE|unix.O_WRONLY)
+		defer func() { require.NoError(m.t, first.Close()) }()
+		flags &^= unix.O_CREAT | unix.O_EXCL | unix.O_TRUNC
+	}
 	reply, err := m.guest.call("Open", Request{Path: path.Join(m.directory, name), Flags: flags})
 	require.NoError(m.t, err, "open %s", name)
 	return guestFile{guest: m.guest, descriptor: reply.Descriptor}

@@ -41,7 +41,11 @@ func checkSmallFileRoundTrips(t *testing.T, g *guest) {
 		accessFile    func(name string)
 	}{
 		{"create, write, close", 4, func(name string) { g.writeFile(t, m.directory+"/a"+name, data) }},
-		{"create, write, fsync, close", 3, func(name string) { require.NoError(t, m.createFile("b"+name, data).Close()) }},
+		{"create, write, fsync, close", 3, func(name string) {
+			file := m.openFile("b"+name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+			require.NoError(t, file.WriteAndSync(0, data))
+			require.NoError(t, file.Close())
+		}},
 		{"open, read, close", 2, func(name string) {
 			file := m.openFile("a"+name, unix.O_RDONLY|unix.O_DIRECT)
 			_, err := file.Read(0, size)

@@ -64,9 +64,15 @@ func (g *guest) requireDataPath(t *testing.T) {
 	if g.version.isRelayed {
 		require.NotEmpty(t, events.selectEvents(fallbackPattern))
 		require.Empty(t, events.selectEvents(`nfs4_layoutget:|nfs4_pnfs_`))
-	} else {
-		require.Empty(t, events.selectEvents(fallbackPattern))
+		return
 	}
+	// A direct host relays only the files that it has opened with O_RDWR.
+	getFileID := regexp.MustCompile(` fileid=\S+`).FindString
+	isMappableByFileID := map[string]bool{}
+	for _, event := range events.selectEvents(`nfs4_open_file: .* fmode=READ\|WRITE`) {
+		isMappableByFileID[getFileID(event)] = true
+	}
+	require.Empty(t, slices.DeleteFunc(events.selectEvents(fallbackPattern), func(event string) bool { return isMappableByFileID[getFileID(event)] }))
 }
 
 // selectEvents returns the events that match the regular expression pattern.

@@ -21,7 +21,8 @@
 //
 // A script that depends on the access mode opens its files with O_WRONLY in the modes sync and relayed.
 // In the mode direct it uses O_RDWR on a mount without sync. The servers cannot tell those writes
-// from stores to a shared mapping, which sync does not cover.
+// from stores to a shared mapping, which sync does not cover. A file's first write descriptor is relayed
+// if it has O_RDWR, so a guest's code that tests layouts with that flag calls open_with_layouts.
 //
 // A script for a known issue has one of the lines
 //

@@ -41,10 +41,17 @@ func (c *compound) wouldBypassTLS() bool {
 	return c.peer.certificate != hostcert.NoCertificate && c.profile.Has(clientstate.UsesKernelLayoutDriver)
 }
 
-// relayNewOpen adds a threshold to the attributes for a withdrawn host's OPEN. That descriptor then never
-// enters the layout code, so no recall or recovery can interrupt its flushes.
+// relayNewOpen adds a threshold to the attributes for a withdrawn host's OPEN for writing, and for a direct host's with O_RDWR.
+// That descriptor then never enters the layout code, so no recall or recovery can interrupt its flushes.
 func (c *compound) relayNewOpen(file object.FileID, attributes *nfs4.Attributes) {
-	if c.hasExecuted(nfs4.OpOpen) && c.sessions.GetDataPath(c.client) == clientstate.PathWithdrawn && c.isWriteOpen() && c.opens.RelayOpen(c.client, file, c.current.stateID) {
+	if !c.hasExecuted(nfs4.OpOpen) || !c.isWriteOpen() || !c.skipsFlushInRecovery() {
+		return
+	}
+	relayOpen := c.opens.RelayMappableOpen
+	if c.sessions.GetDataPath(c.client) == clientstate.PathWithdrawn {
+		relayOpen = c.opens.RelayOpen
+	}
+	if relayOpen(c.client, file, c.current.stateID) {
 		attributes.Mask.Set(nfs4.AttrMDSThreshold)
 		attributes.MDSThreshold = []nfs4.SizeThreshold{{LayoutType: nfs4.LayoutTypeFlexFiles, ReadSize: math.MaxInt64, WriteSize: math.MaxInt64}}
 	}
@@ -55,6 +62,30 @@ func (c *compound) isWriteOpen() bool {
 		args, isOpen := op.args.(*nfs4.OpenArgs)
 		return isOpen && args.ShareAccess&nfs4.ShareAccessWrite != 0
 	})
+}
+
+// hasRelayedWrites reports whether the host writes file only through the metadata server.
+func (c *compound) hasRelayedWrites(file object.FileID) bool {
+	return c.isRelayed() || c.skipsFlushInRecovery() && c.opens.HasRelayedWrites(c.client, file)
+}
+
+// limitRelayMemory precedes a READ or WRITE of file.
+func (c *compound) limitRelayMemory(file object.FileID) {
+	if c.hasRelayedWrites(file) {
+		c.connection.conn.JoinMemoryPool(c.relayMemory)
+	}
+}
+
+// checkRelayedWrites precedes the grant of a write layout. Linux asks for one in each OPEN, before it has the threshold.
+func (c *compound) checkRelayedWrites(file object.FileID) error {
+	if !c.skipsFlushInRecovery() {
+		return nil
+	}
+	if c.isOpenWithGrant() && c.opens.HasRelayedWrites(c.client, file) {
+		return nfs4.ErrLayoutTryLater
+	}
+	c.opens.RecordLayoutUser(c.client, file)
+	return nil
 }
 
 func (c *compound) isRelayed() bool {

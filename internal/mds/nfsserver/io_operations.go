@@ -34,6 +34,7 @@ func (c *compound) authorizeIO(stateID nfs4.StateID, access openstate.Share) (ob
 	if err != nil {
 		return 0, err
 	}
+	c.limitRelayMemory(inode.ID)
 	hasOpen, err := c.checkDataStateID(inode.ID, stateID, access)
 	if err == nil && !hasOpen {
 		err = checkDataPermission(c.credentials, &inode, access)

@@ -50,6 +50,11 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 		}
 	}
 	isWrite := args.IOMode == nfs4.IOModeReadWrite
+	if isWrite {
+		if err := c.checkRelayedWrites(inode.ID); err != nil {
+			return nil, err
+		}
+	}
 	if isWrite && c.isOpenWithGrant() && c.hasGrantSideEffect(&inode) {
 		return nil, nfs4.ErrLayoutTryLater
 	}

@@ -32,7 +32,7 @@ func (c *compound) recordRevealedChange(inode *namespace.Inode) error {
 	case c.hasExecuted(nfs4.OpAllocate), c.hasExecuted(nfs4.OpClone):
 		return c.incrementChange(inode.ID)
 	case c.hasExecuted(nfs4.OpWrite):
-		if !c.isRelayed() || !c.opens.IsKnownChange(c.client, inode.ID, inode.Change) {
+		if !c.hasRelayedWrites(inode.ID) || !c.opens.IsKnownChange(c.client, inode.ID, inode.Change) {
 			return c.incrementChange(inode.ID)
 		}
 	case c.hasExecuted(nfs4.OpLayoutCommit):
@@ -47,7 +47,7 @@ func (c *compound) recordRevealedChange(inode *namespace.Inode) error {
 
 // trackOwnWrite runs write, so that a relayed host that is the only writer of file keeps its cached pages.
 func (c *compound) trackOwnWrite(file object.FileID, write func() error) error {
-	if !c.isRelayed() {
+	if !c.hasRelayedWrites(file) {
 		return write()
 	}
 	c.opens.AnticipateKnownChange(c.client, file)

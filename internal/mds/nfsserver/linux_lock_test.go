@@ -82,12 +82,31 @@ func openSharedLog(t *testing.T) *sharedLog {
 	return log
 }
 
-// openOtherFile returns a new file of 10 bytes that only the Linux host has open.
+// openOtherFile returns a new file of 10 bytes that only the Linux host has open, and writes under layouts.
 func (l *sharedLog) openOtherFile(name string, access nfs4.ShareAccess) *linuxDescriptor {
 	created := l.writer.createFile(name)
 	l.writer.setSize(created, 10)
 	l.writer.closeFile(created)
+	if access == nfs4.ShareAccessBoth {
+		l.linux.openAsLinux(created.file, nfs4.ShareAccessWrite) // A first descriptor with O_RDWR would be relayed.
+	}
 	return l.linux.openAsLinux(created.file, access)
+}
+
+func TestSizeRefreshDelaysNoFileWhoseFirstDescriptorIsMappable(t *testing.T) {
+	log := openSharedLog(t)
+	created := log.writer.createFile("mapped")
+	log.writer.setSize(created, 10)
+	log.writer.closeFile(created)
+	for _, access := range []nfs4.ShareAccess{nfs4.ShareAccessBoth, nfs4.ShareAccessWrite} {
+		var result nfs4.GetAttrResult
+		log.linux.mustCall(putFile(created.file), newOperation(&nfs4.OpenArgs{Claim: nfs4.ClaimFH, ShareAccess: access}, new(nfs4.OpenResult)),
+			newOperation(&nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrSize, nfs4.AttrMDSThreshold)}, &result))
+		require.True(t, result.Attributes.HasUnknown(), "the reply has no mdsthreshold, which a client cannot decode")
+	}
+	log.writer.setSize(log.written, 20)
+	require.Equal(t, 1, log.linux.countReopens())
+	require.Equal(t, nfs4.OK, log.writer.getOpenStatus(created.file, nfs4.ClaimFH, nfs4.ShareAccessBoth, 0))
 }
 
 func TestLinuxHostReopensBeforeALockOnlyIfItsSizeIsOutdated(t *testing.T) {

@@ -28,6 +28,7 @@ type record struct {
 	confined confinedOpens
 	// lockingOwnerHashes identifies the opens under which locks were taken.
 	lockingOwnerHashes []uint64
+	hasRelayedWrites   bool
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
@@ -44,6 +45,7 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 	if c.FormatVersion >= 3 {
 		r.confined.CodeXDR(c)
 		xdr.SliceFunc(c, &r.lockingOwnerHashes, MaxLockCount, xdr.Uint64[uint64])
+		xdr.Bool(c, &r.hasRelayedWrites)
 	}
 }
 
@@ -90,10 +92,10 @@ func (h *holder) buildRecord() *record {
 	if len(h.opens) == 0 {
 		h.confined = confinedOpens{}
 	}
-	if deny == 0 && len(locks) == 0 && access == 0 && h.confined.access == 0 {
+	if deny == 0 && len(locks) == 0 && access == 0 && h.confined.access == 0 && !h.hasRelayedWrites() {
 		return nil
 	}
-	return &record{deny: deny, locks: locks, access: access, confined: h.confined, lockingOwnerHashes: slices.Compact(lockingOwnerHashes)}
+	return &record{deny: deny, locks: locks, access: access, confined: h.confined, lockingOwnerHashes: slices.Compact(lockingOwnerHashes), hasRelayedWrites: h.hasRelayedWrites()}
 }
 
 // saveRecord submits or deletes the record of h, and updates f.recorded and the lock counts.
@@ -137,6 +139,9 @@ func (t *Table) loadRecord(key, value []byte) error {
 	}
 	h := f.ensureHolder(client)
 	h.unreclaimed, h.recordsAccess = unreclaimed, unreclaimed.access != 0
+	if unreclaimed.hasRelayedWrites {
+		h.relay = relayActive
+	}
 	f.recorded = append(f.recorded, h)
 	index := t.ensureIndex(client)
 	index.unreclaimedFiles = append(index.unreclaimedFiles, id)

@@ -257,9 +257,9 @@ func (t *Table) MayUseLayouts(client clientstate.Key, id object.FileID) (mayUse 
 	return mayUse
 }
 
-// HasMappableOpen reports whether client may have a shared, writable mapping of a file.
+// HasMappableOpen reports whether client may have a shared, writable mapping of a file, whose flush may ask for a layout.
 func (t *Table) HasMappableOpen(client clientstate.Key, id object.FileID) (isMappable bool) {
-	t.visitHolder(client, id, func(_ *file, h *holder) { isMappable = h.isMappable() })
+	t.visitHolder(client, id, func(_ *file, h *holder) { isMappable = h.isMappable() && h.countLayoutUsers() > 0 })
 	return isMappable
 }
 

@@ -146,6 +146,7 @@ type holder struct {
 	recordsAccess bool
 	// confined covers every access mode that the opens of a confined host have had.
 	confined confinedOpens
+	relay    relayState
 	// knownChange is a change attribute up to which the client has seen or caused every change, or zero.
 	knownChange uint64
 	// unlinkRemovalCount is the file's NameRemovalCount after the client has removed its last name, or zero.
