@@ -534,6 +534,9 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Truncates on two hosts give SIGBUS and EINTR](truncates-on-two-hosts-give-sigbus.md)
 - [`writev` tore appends, and `RWF_APPEND` by AIO overwrote them](vector-append-is-torn.md)
 - [Shutdown and Unlock returned before a pending push](shutdown-returns-before-push.md)
+- [The deletion of a snapshot shortened a listing](deleted-snapshot-shortens-listing.md)
+- [A link to a restored file gave ENOENT](link-of-restored-file-gives-enoent.md)
+- [A walk of a tree grew the mount without a bound](tree-walk-grows-mount-memory.md)
 
 </details>
 

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // The offsets after "." and "..". Those after other entries are the server's
@@ -53,7 +54,8 @@ func (fs *fileSystem) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out 
 	defer end()
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	if err := directory.seek(ctx, fs.client, in.Offset); fsclient.IsRemoved(err) {
+	// libc takes ENOENT for the end of a listing, but a snapshot's directory is deleted with its entries.
+	if err := directory.seek(ctx, fs.client, in.Offset); fsclient.IsRemoved(err) && !fs.isInSnapshot(directory.node) {
 		return fuse.ENOENT // The result of getdents for a removed directory.
 	} else if err != nil {
 		return fs.toStatus(err)
@@ -69,6 +71,14 @@ func (fs *fileSystem) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out 
 		}
 	}
 	return fuse.OK
+}
+
+func (fs *fileSystem) isInSnapshot(n *node) bool {
+	fileID := n.id
+	if fileID == fuse.FUSE_ROOT_ID {
+		fileID = fs.rootFileID
+	}
+	return object.FileID(fileID) >= object.FirstSnapshotFileID
 }
 
 func (d *openDirectory) listDotEntries(offset uint64) []fuse.DirEntry {

@@ -13,7 +13,17 @@ func (fs *fileSystem) recordUnlink(ctx context.Context, header *fuse.InHeader, e
 	if n == nil && header.Pid == anonymousThreadID {
 		n = fs.nodes.get(fs.lookUpFileID(ctx, entry))
 	}
-	if n != nil && n.getAttributes().Nlink > 1 {
+	if n == nil {
+		return
+	}
+	n.mutex.Lock()
+	linkCount := n.attributes.Nlink
+	if linkCount == 1 {
+		// The trash can give the file a name again, of which the kernel must then learn.
+		n.attributes.Nlink = 0
+	}
+	n.mutex.Unlock()
+	if linkCount > 1 {
 		n.pendingUnlink.Store(fs.watchReply(header))
 	}
 }

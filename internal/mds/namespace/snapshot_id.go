@@ -19,7 +19,9 @@ import (
 // Each snapshot maps those, in order, to a range of chunks of its own.
 const (
 	// snapshotDirectoryFlag turns the ID of a directory into that of its snapshot directory. It exceeds every live ID.
-	snapshotDirectoryFlag object.FileID = metastore.IDLimit
+	snapshotDirectoryFlag = object.FirstSnapshotFileID
+	// This fails to compile if a live ID could reach that flag.
+	_ = snapshotDirectoryFlag - metastore.IDLimit
 
 	chunkBitCount = 32
 	// The chunks of version IDs. Those IDs stay below 2^63, where the mount has node IDs of its own.

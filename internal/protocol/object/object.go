@@ -17,6 +17,9 @@ const MaxLength uint64 = 1 << 50
 // FileID is the inode number of a file. It is never reused.
 type FileID uint64
 
+// FirstSnapshotFileID exceeds the ID of every live file. The files and directories in snapshots have IDs from it on.
+const FirstSnapshotFileID FileID = 1 << 61
+
 // Epoch orders the grants, fences and copies of a cluster. The metadata server
 // allocates epochs in increasing order, across restarts and failovers too.
 type Epoch uint64
