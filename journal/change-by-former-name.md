@@ -8,6 +8,7 @@
 - **Rejected:** a refusal of each call, with 2 s for its repetition. A repetition that is told to wait would outlast that, and fail. For the same reason, forgotten removals refuse only one call, not one for each file.
 - **Cost:** one more walk of the path for each changed file, for up to a minute after a rename that the host has not seen. Each such request reads the ancestors' inodes, which was not measured.
 - **What remains:** a call on a directory; `chmod` and `setxattr` of a file that the host has open; and a call by a former name after one by a valid or relative path has taken the refusal.
+  A further rename refuses nothing within 2 s of that, because it would fail the repetition.
   By the source, a call fails with `ESTALE` if the MDS restarts between its refusal and its repetition.
 - **Test:** `linux/change-by-former-name-reaches-renamed-file` failed on 4edff959, and passes relayed and direct, also after a restart.
 

@@ -19,6 +19,10 @@ const refusedChangePrefix = "///"
 func (h *History) RefuseChange(now time.Time, client clientstate.Key, target namespace.Location, pathFiles []object.FileID) (isRefused bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	targetRefusal := namespace.Location{Directory: target.Directory, Name: refusedChangePrefix + target.Name}
+	if now.Sub(h.getObservationTime(client, targetRefusal)) < pathWalkTimeout {
+		return false // This may be the repetition, which a further rename must not fail.
+	}
 	attempt := OpenAttempt{Client: client, IsWrite: true, ArrivalTime: now}
 	for _, file := range pathFiles {
 		history, found := h.historyByFile.Get(file)
@@ -26,7 +30,7 @@ func (h *History) RefuseChange(now time.Time, client clientstate.Key, target nam
 			continue
 		}
 		for _, removal := range history.removals {
-			refusal := namespace.Location{Directory: target.Directory, Name: refusedChangePrefix + target.Name}
+			refusal := targetRefusal
 			if removal.isForgotten() {
 				refusal = namespace.Location{Directory: file, Name: refusedChangePrefix}
 			}
@@ -36,6 +40,9 @@ func (h *History) RefuseChange(now time.Time, client clientstate.Key, target nam
 				isRefused = true
 			}
 		}
+	}
+	if isRefused {
+		putRecent(h.observationTimes, observation{client, targetRefusal}, now)
 	}
 	return isRefused
 }
