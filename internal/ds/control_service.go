@@ -70,7 +70,12 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 	}
 	defer endChange()
 	fences := make([]objectstore.Fence, len(request.Fences))
+	writes, writeCount := make([][]object.WriteRecord, len(fences)), 0
 	for index, fence := range request.Fences {
+		if fence.ListsWrites && writeCount+object.MaxWriteRecordCount <= control.MaxReplyWriteCount {
+			writes[index] = s.store.ListWrites(fence.Object)
+			writeCount += len(writes[index])
+		}
 		s.truncates.RecordFence(fence)
 		fences[index] = objectstore.Fence{
 			Object: fence.Object, Epoch: fence.Epoch, TruncateLength: fence.TruncateLength, IsDelete: fence.Purpose == object.FenceToDelete,
@@ -85,7 +90,7 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 	reply := control.FenceReply{Sequence: s.store.GetSequence(), Statuses: make([]object.Status, len(infos)), Histories: make([]control.ObjectHistory, len(infos))}
 	for index, info := range infos {
 		reply.Statuses[index] = info.Status
-		reply.Histories[index] = control.ObjectHistory{Prefix: info.Prefix, TruncateEpoch: info.TruncateEpoch, Origin: info.Origin}
+		reply.Histories[index] = control.ObjectHistory{Prefix: info.Prefix, TruncateEpoch: info.TruncateEpoch, Origin: info.Origin, Writes: writes[index]}
 	}
 	s.events.recordFences(request.Fences, infos)
 	return reply, nil

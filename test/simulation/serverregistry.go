@@ -217,11 +217,18 @@ func callStore[Reply any](m *metadataServer, id object.StoreID, boot object.Boot
 func (m *metadataServer) sendFence(fence recovery.Fence, onResult func(recovery.FenceResult)) {
 	s := m.getStore(fence.Store)
 	callStore(m, fence.Store, fence.Boot, fenceTimeout, m.sendRepeatable,
-		func(respond func(object.Status, uint64, error)) {
-			status := s.applyFence(fence.Fence)
-			respond(status, s.current.sequence, nil)
+		func(respond func(recovery.FenceResult, uint64, error)) {
+			var result recovery.FenceResult
+			if fence.ListsWrites {
+				result.Writes = s.current.getObject(fence.Object.Serial).listWrites()
+			}
+			result.Status = s.applyFence(fence.Fence)
+			respond(result, s.current.sequence, nil)
 		},
-		func(status object.Status, err error) { onResult(recovery.FenceResult{Status: status, Err: err}) })
+		func(result recovery.FenceResult, err error) {
+			result.Err = err
+			onResult(result)
+		})
 }
 
 func (m *metadataServer) sendCopy(planned recovery.Copy, onResult func(object.CopyResult, error)) {

@@ -100,7 +100,7 @@ func TestRevokedWritersKeepInvariants(t *testing.T) {
 	coverage := runSchedules(t, *scheduleCount, func(index uint64) Config {
 		return Config{Seed: *firstSeed + index, IsolatesRevokedWriter: true}
 	})
-	for _, name := range []string{"late writes of revoked writers", "undone writes of revoked writers", "writes undone by position", "reads refused after a lease", "blocked by revoked writes"} {
+	for _, name := range []string{"late writes of revoked writers", "undone writes of revoked writers", "writes undone by position", "shared writes kept by an undo", "reads refused after a lease", "blocked by revoked writes"} {
 		t.Logf("%12d %s", coverage[name], name)
 		require.Positive(t, coverage[name], name)
 	}
@@ -187,6 +187,12 @@ func TestReplaySeed(t *testing.T) {
 
 func TestRepairResumesAfterDamageIsOverwritten(t *testing.T) {
 	require.Nil(t, Run(Config{Seed: 80273124}, Coverage{}))
+}
+
+func TestUndoKeepsWritesThatBothMirrorsHad(t *testing.T) {
+	for seed, losesSource := range map[uint64]bool{99010007: false, 99101320: false, 99048344: true} {
+		require.Nil(t, Run(Config{Seed: seed, Workload: WorkloadAllFaults, LosesSourceOfTail: losesSource}, Coverage{}), "seed %d", seed)
+	}
 }
 
 func TestCloneFollowsTruncateThatIsNotYetDurable(t *testing.T) {

@@ -232,7 +232,7 @@ func (s *store) writeBlock(location recovery.Location, id writeID) error {
 	}
 	s.appliedWrites[id] = true
 	s.renewLease()
-	stored.undoLog = &undoEntry{sequence: s.current.sequence + 1, epoch: written.epoch, block: written.block, previous: *stored}
+	stored.undoLog = &undoEntry{sequence: s.current.sequence + 1, epoch: written.epoch, block: written.block, id: id, previous: *stored}
 	stored.State = stored.ApplyWrite(written.epoch, written.block+1)
 	stored.setBlock(written.block, id)
 	if location.IsPartial {

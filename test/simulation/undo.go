@@ -1,14 +1,29 @@
 package simulation
 
-import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
 
 // undoEntry is an element of an immutable list of the client writes since an object's last fence, newest first.
 type undoEntry struct {
 	sequence uint64
 	epoch    object.Epoch
 	block    uint64
+	id       writeID
 	// previous is the object before the write. Its undoLog is the next element.
 	previous storedObject
+}
+
+// listWrites returns the writes since the last fence, oldest first.
+func (o *storedObject) listWrites() (writes []object.WriteRecord) {
+	for current := o; current.undoLog != nil; current = &current.undoLog.previous {
+		position := object.WritePosition{Epoch: current.writeEpoch, Count: current.writeCount}
+		writes = append(writes, object.WriteRecord{Position: position, Fingerprint: uint64(current.undoLog.id)})
+	}
+	slices.Reverse(writes)
+	return writes
 }
 
 // undoWrites applies undo to stored. Every second store stands for one whose overwritten blocks are unreadable.
@@ -20,11 +35,28 @@ func (s *store) undoWrites(stored *storedObject, undo object.Undo) {
 		return
 	}
 	stored.writeTime = object.BaselineWriteTime
-	for entry := stored.undoLog; entry != nil && entry.sequence > undo.SavedSequence && entry.epoch > undo.OtherWriterEpoch; entry = entry.previous.undoLog {
+	writes := stored.listWrites()
+	isShared, length := undo.FindSharedWrites(writes), stored.Length
+	var kept blockSet
+	for entry, index := stored.undoLog, len(writes)-1; entry != nil && entry.sequence > undo.SavedSequence && entry.epoch > undo.OtherWriterEpoch; entry, index = entry.previous.undoLog, index-1 {
+		isExtension, exceedsBaseline := length > entry.previous.Length, length > max(entry.previous.Length, undo.Baseline.Length)
+		if length = entry.previous.Length; isShared[index] && !exceedsBaseline {
+			s.count("shared writes kept by an undo")
+			kept |= 1 << entry.block
+			continue
+		}
 		s.count("writes undone by position")
-		stored.setBlock(entry.block, entry.previous.blocks[entry.block])
-		stored.corrupt |= entry.previous.corrupt & (1 << entry.block)
-		stored.Length, stored.written, stored.writeTime = entry.previous.Length, entry.previous.written, object.UndoneWriteTime
+		if !kept.has(entry.block) {
+			stored.setBlock(entry.block, entry.previous.blocks[entry.block])
+			stored.corrupt |= entry.previous.corrupt & (1 << entry.block)
+		}
+		if isExtension {
+			stored.Length = entry.previous.Length
+		}
+		if !entry.previous.written.has(entry.block) {
+			stored.written &^= 1 << entry.block
+		}
+		stored.writeTime = object.UndoneWriteTime
 		stored.writeEpoch, stored.writeCount = entry.epoch, 0
 		if entry.previous.writeEpoch == entry.epoch {
 			stored.writeCount = entry.previous.writeCount

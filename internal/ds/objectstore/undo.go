@@ -11,7 +11,7 @@ import (
 
 // A fence with an object.Undo takes an object back to an earlier position of its own log. It prefers one with the
 // content of the baseline, which it finds by the digest, because readers have seen that content since the revocation.
-// Otherwise it takes the position that the metadata server had recorded by then.
+// Otherwise it takes the position that the metadata server had recorded by then, and keeps the later writes that a fenced mirror had too.
 //
 // Invariant: an undo starts only once all the blocks that it restores have passed their checksums. Its own
 // records get entries too, and only the fence removes any, so a fence that is repeated after a crash completes it.
@@ -74,18 +74,35 @@ func (o *lockedObject) planUndoToSequence(entries []undoEntry, undo object.Undo)
 	for _, entry := range entries {
 		records = append(records, entry.listRecords()...)
 	}
-	for _, entry := range records {
+	isShared := findSharedRecords(records, undo)
+	// A shared record has left content in its blocks that the other mirror has had, whatever preceded it here.
+	isKept := map[uint64]bool{}
+	length := plan.length
+	for index, entry := range records {
 		if entry.sequence == unknownSequence {
 			return plan, errUndoImpossible
 		}
 		if entry.sequence <= undo.SavedSequence || entry.position.Epoch <= undo.OtherWriterEpoch {
 			break
 		}
+		exceedsBaseline := length > max(entry.previousLength, undo.Baseline.Length)
+		isExtension := length > entry.previousLength
+		if length = entry.previousLength; isShared[index] && !exceedsBaseline {
+			for number := entry.trace.blocks.start; number < entry.trace.blocks.end; number++ {
+				isKept[number] = true
+			}
+			continue
+		}
 		for _, block := range entry.blocks {
-			plan.pointerByBlock[block.number] = block.pointer
+			if !isKept[block.number] {
+				plan.pointerByBlock[block.number] = block.pointer
+			}
 		}
 		plan.addedRanges = append(plan.addedRanges, entry.addedRanges...)
-		plan.length = min(plan.length, entry.previousLength)
+		// Later appends go too, because they would follow a gap.
+		if isExtension {
+			plan.length = min(plan.length, entry.previousLength)
+		}
 		plan.lastWrite = object.WritePosition{Epoch: entry.position.Epoch, Count: entry.position.Count - 1}
 		plan.writeTime = object.UndoneWriteTime
 	}

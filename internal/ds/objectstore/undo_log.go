@@ -37,6 +37,8 @@ type undoEntry struct {
 	sequence, previousLength uint64
 	// addedRanges are the bytes that have joined the written ranges of a partial mirror.
 	addedRanges []span
+	// trace is zero in an entry from before format 6.
+	trace writeTrace
 	// earlierAppends has the records that directly precede an append and are appends too, oldest first.
 	earlierAppends []appendRecord
 }
@@ -45,7 +47,10 @@ type undoEntry struct {
 const maxMergedAppendCount = 64
 
 // appendRecord is a record that has only extended its object.
-type appendRecord struct{ sequence, previousLength, writeCount uint64 }
+type appendRecord struct {
+	sequence, previousLength, writeCount uint64
+	trace                                writeTrace
+}
 
 func (e undoEntry) isAppend() bool { return len(e.blocks) == 0 && len(e.addedRanges) == 0 }
 
@@ -54,7 +59,7 @@ func (e undoEntry) listRecords() []undoEntry {
 	entries := []undoEntry{e}
 	for _, earlier := range slices.Backward(e.earlierAppends) {
 		position := object.WritePosition{Epoch: e.position.Epoch, Count: earlier.writeCount}
-		entries = append(entries, undoEntry{position: position, sequence: earlier.sequence, previousLength: earlier.previousLength})
+		entries = append(entries, undoEntry{position: position, sequence: earlier.sequence, previousLength: earlier.previousLength, trace: earlier.trace})
 	}
 	return entries
 }
@@ -74,6 +79,10 @@ func (e undoEntry) appendEncoding(buffer []byte) []byte {
 	for _, earlier := range e.earlierAppends {
 		buffer = appendIntegers(buffer, earlier.sequence, earlier.previousLength, earlier.writeCount)
 	}
+	buffer = e.trace.appendEncoding(buffer)
+	for _, earlier := range e.earlierAppends {
+		buffer = earlier.trace.appendEncoding(buffer)
+	}
 	return buffer
 }
 
@@ -90,7 +99,14 @@ func decodeUndoEntry(d *decoder) undoEntry {
 		entry.addedRanges = append(entry.addedRanges, span{d.readInteger(), d.readInteger()})
 	}
 	for range d.readBoundedInteger(maxMergedAppendCount) {
-		entry.earlierAppends = append(entry.earlierAppends, appendRecord{d.readInteger(), d.readInteger(), d.readInteger()})
+		entry.earlierAppends = append(entry.earlierAppends, appendRecord{d.readInteger(), d.readInteger(), d.readInteger(), writeTrace{}})
+	}
+	if len(d.remaining) == 0 {
+		return entry
+	}
+	entry.trace = decodeWriteTrace(d)
+	for index := range entry.earlierAppends {
+		entry.earlierAppends[index].trace = decodeWriteTrace(d)
 	}
 	return entry
 }
@@ -142,7 +158,7 @@ func (s *Store) updateUndoLog(previous objectHeader, r *record, dataStart locati
 	entry := undoEntry{
 		key:      makeKey(undoTable, r.object, uint64(dataStart)),
 		position: object.WritePosition{Epoch: r.header.writeEpoch, Count: r.header.writeCount},
-		sequence: r.sequence, previousLength: previous.Length, addedRanges: addedRanges,
+		sequence: r.sequence, previousLength: previous.Length, addedRanges: addedRanges, trace: makeWriteTrace(r),
 	}
 	for number := r.firstBlock; number < min(r.firstBlock+uint64(len(r.checksums)), countBlocks(previous.Length)); number++ {
 		current, err := s.getObjectPage(r.object, r.header, number/pageBlocks)
@@ -194,7 +210,7 @@ func (s *Store) mergeAppend(entry undoEntry) bool {
 		return false
 	}
 	entry.key, entry.earlierAppends = latest.key, latest.earlierAppends
-	entry.earlierAppends = append(entry.earlierAppends, appendRecord{latest.sequence, latest.previousLength, latest.position.Count})
+	entry.earlierAppends = append(entry.earlierAppends, appendRecord{latest.sequence, latest.previousLength, latest.position.Count, latest.trace})
 	*latest = entry
 	s.index.setValue(entry.key, entry)
 	return true

@@ -114,6 +114,39 @@ func TestFenceUndoesWritesAfterTheSavedSequence(t *testing.T) {
 	}
 }
 
+func TestUndoKeepsOnlyTheWritesThatTheFencedMirrorHad(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	store := openStore(t, makeConfirmingConfig(fileSystem, testCapacityBytes, new(atomic.Bool)))
+	writeBlock := func(block, seed uint64, ids ...object.ID) {
+		for _, id := range ids {
+			writeStable(t, store, id, block*blockSize, generateData(seed, blockSize))
+		}
+	}
+	for block := range uint64(3) {
+		writeBlock(block, 10+block, fencedMirror, unfencedMirror)
+	}
+	writeBlock(2, 1, fencedMirror, unfencedMirror)
+	savedSequence := store.GetSequence()
+	writeBlock(0, 2, unfencedMirror)
+	writeBlock(0, 3, fencedMirror, unfencedMirror)
+	writeBlock(1, 4, fencedMirror)
+	writeBlock(3, 5, fencedMirror, unfencedMirror)
+	undo := object.Undo{Baseline: getStatus(t, store, fencedMirror), SavedSequence: savedSequence, FencedWrites: store.ListWrites(fencedMirror)}
+	// The revoked writer overwrites a shared block, repeats a write that a saved one has replaced, and appends.
+	writeBlock(0, 6, unfencedMirror)
+	writeBlock(2, 12, unfencedMirror)
+	writeBlock(4, 7, unfencedMirror)
+	require.NoError(t, store.writeCheckpoint())
+	store = openStore(t, makeConfirmingConfig(fileSystem.CrashClone(vfs.CrashCloneCfg{}), testCapacityBytes, new(atomic.Bool)))
+
+	infos, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: object.NoTruncate, Undo: &undo}})
+	require.NoError(t, err)
+	require.EqualValues(t, 4*blockSize, infos[0].Status.Length)
+	for block, seed := range []uint64{3, 11, 1, 5} {
+		requireContent(t, store, unfencedMirror, uint64(block)*blockSize, generateData(seed, blockSize))
+	}
+}
+
 func TestFenceUndoesWritesAndThenTruncates(t *testing.T) {
 	store, content := openStore(t, makeConfig(vfs.NewMem())), generateData(0, 100*blockSize)
 	writeStable(t, store, unfencedMirror, 0, content)

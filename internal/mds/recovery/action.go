@@ -47,8 +47,9 @@ type Fence struct {
 type FenceResult struct {
 	Status object.Status
 	Prefix object.CurrentPrefix
-	// Origin is that of control.ObjectHistory.
+	// Origin and Writes are those of control.ObjectHistory.
 	Origin object.FileID
+	Writes []object.WriteRecord
 	// HasWrittenRanges means that a client has written to the object while it was a partial mirror.
 	HasWrittenRanges bool
 	Err              error

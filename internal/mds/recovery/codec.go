@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -31,6 +32,9 @@ const savedSequenceVersion = 9
 
 // earlierWriterVersion is the first one with an earlierAbsentWriter.
 const earlierWriterVersion = 10
+
+// fencedWritesVersion is the first one with UnfencedState.FencedWrites.
+const fencedWritesVersion = 10
 
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
@@ -166,6 +170,15 @@ func (e *UnfencedState) CodeXDR(c *xdr.Codec) {
 		xdr.Uint32(c, &e.Position)
 		xdr.Uint64(c, &e.SavedSequence)
 		xdr.Uint64(c, &e.OtherWriterEpoch)
+	}
+	if c.FormatVersion == 0 || c.FormatVersion >= fencedWritesVersion {
+		var writes []object.WriteRecord
+		if e.FencedWrites != nil {
+			writes = *e.FencedWrites
+		}
+		if control.CodeWriteRecords(c, &writes); c.IsDecoding() && len(writes) > 0 {
+			e.FencedWrites = &writes
+		}
 	}
 }
 

@@ -184,7 +184,7 @@ func (p *repairPlanner) listFences(purpose object.FencePurpose, mirrors []*Mirro
 		fences = append(fences, Fence{
 			Fence: object.Fence{
 				Object: p.Locate(mirror).Object, Epoch: p.round.epoch, Purpose: purpose, IsComplete: isCertainlyComplete(mirror),
-				TruncateLength: mirror.TruncateLength, Undo: p.trust.planUndo(mirror),
+				TruncateLength: mirror.TruncateLength, Undo: p.trust.planUndo(mirror), ListsWrites: p.HasIntent() && mirror.ReceivesWrites(),
 			},
 			Store: mirror.Store, Boot: mirror.Boot, QueriesWrittenRanges: mirror.Coverage == CoverageCandidate,
 		})
@@ -198,6 +198,10 @@ func (p *repairPlanner) listFences(purpose object.FencePurpose, mirrors []*Mirro
 func (p *repairPlanner) ApplyFences(action Action, results []FenceResult, recordedSize uint64) {
 	p.trust.ObserveServers()
 	for index, fence := range action.Fences {
+		// A later round cannot list these writes again.
+		if writes := results[index].Writes; len(writes) > 0 && p.HasIntent() {
+			p.trust.fencedWrites = &writes
+		}
 		mirror := p.findMirrorBySerial(fence.Object.Serial)
 		if fence.Epoch != p.round.epoch || mirror == nil {
 			continue

@@ -37,6 +37,8 @@ type mirrorTrust struct {
 	evidenceAge evidenceAge
 	// pauseTime is when the evidence next causes a recall of the writer.
 	pauseTime time.Time
+	// fencedWrites becomes UnfencedState.FencedWrites at the release of a revoked intent.
+	fencedWrites *[]object.WriteRecord
 }
 
 // ObserveServers accounts for every change of the servers that hold the mirrors.

@@ -30,6 +30,8 @@ type UnfencedState struct {
 	SavedSequence uint64
 	// OtherWriterEpoch separates the grants of the revoked writer from earlier ones.
 	OtherWriterEpoch object.Epoch
+	// FencedWrites is that of object.Undo, or nil. It is immutable, and a pointer so that a Mirror stays comparable.
+	FencedWrites *[]object.WriteRecord
 }
 
 // positionState says whether a fence may take a mirror back to UnfencedState.SavedSequence.
@@ -73,6 +75,9 @@ func (t *mirrorTrust) planUndo(mirror *Mirror) *object.Undo {
 	}
 	if state.Position == positionSent {
 		undo.SavedSequence, undo.OtherWriterEpoch = state.SavedSequence, state.OtherWriterEpoch
+		if state.FencedWrites != nil {
+			undo.FencedWrites = *state.FencedWrites
+		}
 	}
 	return &undo
 }
@@ -173,6 +178,7 @@ func (t *mirrorTrust) markUnfencedMirrors() {
 			mirror.IsSuspect = true
 			mirror.UnfencedState = UnfencedState{
 				RevokeTime: unknownRevokeTime, SavedSequence: t.environment.GetSavedSequence(mirror.Store), OtherWriterEpoch: t.Succession.getSeriesStart(),
+				FencedWrites: t.fencedWrites,
 			}
 			if mirror.UnfencedState.SavedSequence != 0 && !mirror.mayHideRollback() {
 				mirror.UnfencedState.Position = positionOpen
@@ -184,6 +190,7 @@ func (t *mirrorTrust) markUnfencedMirrors() {
 			}
 		}
 	}
+	t.fencedWrites = nil
 }
 
 // recordBaseline gives the status of source to each UnfencedState that has no baseline.

@@ -26,6 +26,13 @@ type pendingFence struct {
 	done   chan<- *pendingFence
 }
 
+func (p *pendingFence) countWriteRecords() int {
+	if p.fence.Undo == nil {
+		return 0
+	}
+	return len(p.fence.Undo.FencedWrites)
+}
+
 // Fence sends the fences, batched with those of other files, and returns one
 // result for each. A call ends when its server is found to be down.
 func (r *Registry) Fence(fences []recovery.Fence) ([]recovery.FenceResult, error) {
@@ -64,8 +71,10 @@ func (s *server) sendFences() {
 			return
 		}
 		batch := []*pendingFence{first}
-		for range min(len(s.fences), control.MaxFenceCount-1) {
-			batch = append(batch, <-s.fences)
+		writeCount := first.countWriteRecords()
+		for len(s.fences) > 0 && len(batch) < control.MaxFenceCount && writeCount+object.MaxWriteRecordCount <= control.MaxRequestWriteCount {
+			next := <-s.fences
+			batch, writeCount = append(batch, next), writeCount+next.countWriteRecords()
 		}
 		s.sendFenceBatch(batch)
 		for _, pending := range batch {
@@ -92,6 +101,7 @@ func (s *server) sendFenceBatch(batch []*pendingFence) {
 		if pending.result.Err = err; err == nil {
 			status, prefix := reply.Statuses[index], reply.Histories[index].Prefix
 			pending.result.Status, pending.result.Prefix, pending.result.Origin = status, prefix, reply.Histories[index].Origin
+			pending.result.Writes = reply.Histories[index].Writes
 			if fence := pending.fence; fence.QueriesWrittenRanges && !prefix.IsKnown() && status.Length > 0 {
 				source := control.CopySource{Header: current.header, Epoch: fence.Epoch, Object: fence.Object}
 				pending.result.HasWrittenRanges, pending.result.Err = current.HasWrittenRanges(s.registry.ctx, source, status.Length)

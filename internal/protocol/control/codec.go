@@ -170,6 +170,14 @@ func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
 			}
 		}
 	}
+	if c.HasMoreFields() {
+		for index := range v.Fences {
+			xdr.Bool(c, &v.Fences[index].ListsWrites)
+			if undo := v.Fences[index].Undo; undo != nil {
+				CodeWriteRecords(c, &undo.FencedWrites)
+			}
+		}
+	}
 }
 
 func (v *FenceRequest) codePreviousFields(c *xdr.Codec) {
@@ -205,6 +213,11 @@ func (v *FenceReply) CodeXDR(c *xdr.Codec) {
 			codePrefix(c, &v.Histories[index].Prefix)
 			xdr.Uint64(c, &v.Histories[index].TruncateEpoch)
 			xdr.Uint64(c, &v.Histories[index].Origin)
+		}
+	}
+	if c.HasMoreFields() {
+		for index := range v.Histories {
+			CodeWriteRecords(c, &v.Histories[index].Writes)
 		}
 	}
 }

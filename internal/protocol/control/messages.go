@@ -143,6 +143,8 @@ type ObjectHistory struct {
 	TruncateEpoch object.Epoch
 	// Origin is the same for an object and all its clones. It is zero for any other object.
 	Origin object.FileID
+	// Writes answers object.Fence.ListsWrites. It can lack any of them.
+	Writes []object.WriteRecord
 }
 
 // CopyRequest is sent to the target's DS, which reads from the source's DS.

@@ -34,6 +34,8 @@ type Fence struct {
 	// CloneSource, unless it is zero, is an object on the same DS. The absent Object first gets its content, and shares its
 	// blocks. A DS that cannot do so, or is of an earlier release, reports a prefix that is not whole at Epoch.
 	CloneSource ID
+	// ListsWrites asks for the latest client writes of the object, which the fence makes it forget.
+	ListsWrites bool
 }
 
 // Undo removes the writes of a revoked writer from an object.
@@ -47,6 +49,8 @@ type Undo struct {
 	// in its log and have an epoch above OtherWriterEpoch, unless SavedSequence is zero.
 	SavedSequence    uint64
 	OtherWriterEpoch Epoch
+	// FencedWrites are the latest writes that another mirror had at its fence. Readers may have seen them, so that undo keeps them.
+	FencedWrites []WriteRecord
 }
 
 // IsNeededFor reports whether an object with status may have a write that the baseline lacks.
