@@ -134,7 +134,7 @@ func TestRevokedWriterRepeatsAnUndoneWrite(t *testing.T) {
 		_, err := file.WriteAtContext(t.Context(), data, 0)
 		return errors.Join(err, file.SyncContext(t.Context()))
 	}
-	require.NoError(t, saveData([]byte("first")))
+	require.NoError(t, saveData([]byte("first.")))
 	mirrorByServer := map[string]admin.Mirror{}
 	for _, mirror := range c.ExplainFile("file").Mirrors {
 		mirrorByServer[mirror.ServerName] = mirror
@@ -144,8 +144,11 @@ func TestRevokedWriterRepeatsAnUndoneWrite(t *testing.T) {
 	writeOneMirror := func(name string) {
 		server := c.getServerStatus(name)
 		handle := filehandle.Handle{Object: mirrorByServer[name].Object, Epoch: first.WriteEpoch, Boot: server.Boot, Access: filehandle.AccessReadWrite}
-		c.WriteMirrors([]harness.Mirror{{Address: server.NFSAddress, Handle: filehandle.NewSigner(c.Key()).Sign(server.Store, handle)}}, 0, []byte(name))
+		c.WriteMirrors([]harness.Mirror{{Address: server.NFSAddress, Handle: filehandle.NewSigner(c.Key()).Sign(server.Store, handle)}}, 0, []byte(name+name))
 	}
+	// The next write leaves the last byte of this one, so the undo cannot recognize it as a write of both mirrors.
+	writeOneMirror("ds1")
+	first = c.getMirrorStatus(mirrorByServer["ds1"])
 
 	dialer.Delay(c.MDSAddresses()...)
 	dialer.DelayReplies(c.MDSAddresses()...)
@@ -162,11 +165,11 @@ func TestRevokedWriterRepeatsAnUndoneWrite(t *testing.T) {
 	c.destroyDataServer("ds1")
 	listener.setPartition(false, false)
 	c.addDataServer()
-	c.requireIntact(contentByPath{"file": []byte("first")})
+	c.requireIntact(contentByPath{"file": []byte("first.")})
 
 	dialer.Restore(c.MDSAddresses()...)
 	require.NoError(t, <-saved)
-	c.requireIntact(contentByPath{"file": []byte("later")})
+	c.requireIntact(contentByPath{"file": []byte("later.")})
 }
 
 func (c *cluster) waitForSource(path string) {

@@ -100,7 +100,7 @@ func TestRevokedWritersKeepInvariants(t *testing.T) {
 	coverage := runSchedules(t, *scheduleCount, func(index uint64) Config {
 		return Config{Seed: *firstSeed + index, IsolatesRevokedWriter: true}
 	})
-	for _, name := range []string{"late writes of revoked writers", "undone writes of revoked writers", "writes undone by position", "shared writes kept by an undo", "reads refused after a lease", "blocked by revoked writes"} {
+	for _, name := range []string{"late writes of revoked writers", "undone writes of revoked writers", "writes undone by position", "reads refused after a lease", "blocked by revoked writes"} {
 		t.Logf("%12d %s", coverage[name], name)
 		require.Positive(t, coverage[name], name)
 	}

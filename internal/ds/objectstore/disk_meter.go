@@ -27,6 +27,7 @@ type diskMeter struct {
 	readCount, activeReadCount atomic.Int64
 	// hold is not nil while new reads must wait for its end.
 	hold atomic.Pointer[context.Context]
+	ages readAges
 }
 
 // runWithoutReads calls run once no read is active, unless that takes maxHoldDuration. New reads wait meanwhile, for at most that long.
@@ -74,6 +75,7 @@ func (f meteredFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	f.meter.activeReadCount.Add(1)
 	defer f.meter.activeReadCount.Add(-1)
+	defer f.meter.ages.beginRead().Add(-1)
 	startTime := time.Now()
 	count, err := f.File.ReadAt(buffer, offset)
 	if time.Since(startTime) >= minDiskReadDuration {

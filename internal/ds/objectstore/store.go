@@ -341,7 +341,7 @@ func (s *Store) GetStatistics() Statistics {
 		LiveBytes:     totals.liveBytes,
 		ObjectCount:   uint64(s.objectCount.Load()),
 		IsFull:        isFull,
-		SyncLatency:   max(s.log.getSyncLatency(), s.extents.getHungDuration(), s.latencyProbe.getLatency(s.files.meter)),
+		SyncLatency:   max(s.log.getSyncLatency(), s.extents.getHungDuration(), s.latencyProbe.getLatency(s.files.meter), s.files.meter.ages.getHungDuration(time.Now())),
 		DamageCount:   s.damageCount.Load(),
 		Damaged:       slices.Clone(*s.damagedObjects.Load()),
 	}
