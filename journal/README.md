@@ -91,6 +91,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A Linux host read a revoked writer's bytes](revoked-write-is-read.md)
 - [The undo log dropped entries that a fence needed](undo-log-drops-needed-entries.md)
 - [An unsaved overwrite that was read can be undone](unsaved-overwrite-is-undone.md)
+- [The undo removed a write that both mirrors had](undo-removes-shared-write.md)
 
 </details>
 
@@ -226,6 +227,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [The cleaning of many clones stopped their reads](many-clones-stall-cleaner.md)
 - [A hybrid store watched only its SSD](fast-directory-hides-hard-disk.md)
 - [Deleted versions kept a server from freeing space](deleted-versions-block-freeing.md)
+- [One hung read stalled unrelated files](hung-sector-stalls-unrelated-files.md)
 
 </details>
 
