@@ -31,3 +31,4 @@ gave two: a writer's request can be older than the end of the deletions that it 
 present free space, and a purge needs three consecutive estimates.
 
 **Cost.** Up to three calls before each purge. **Test.** The first script purged 67 of 80 files on 4edff959.
+With the fix it passed 23 of 23 runs, 18 of them six at a time.
