@@ -76,7 +76,7 @@ func getUnprivilegedAccess(inode *namespace.Inode) (access openstate.Share) {
 	callers := listUnprivilegedCallers(inode)
 	for _, mode := range []openstate.Share{openstate.ShareRead, openstate.ShareWrite} {
 		for _, caller := range callers {
-			if checkDataPermission(caller, inode, mode) == nil {
+			if checkDataPermission(caller, inode, mode, true) == nil {
 				access |= mode
 			}
 		}

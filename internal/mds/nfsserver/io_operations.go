@@ -11,9 +11,12 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// checkDataPermission accepts execute permission for read-only access, because a client
+// hidesExecutions reports whether any read of the client can be that of a program. The Go client marks those opens.
+func (c *compound) hidesExecutions() bool { return c.profile != clientstate.NativeProfile }
+
+// checkDataPermission with mayExecute accepts execute permission for read-only access, because a client
 // has to read a program to run it (RFC 8881 section 6.2.1.3.1).
-func checkDataPermission(credentials namespace.Credentials, inode *namespace.Inode, access openstate.Share) error {
+func checkDataPermission(credentials namespace.Credentials, inode *namespace.Inode, access openstate.Share, mayExecute bool) error {
 	var required namespace.Permission
 	if access&openstate.ShareRead != 0 {
 		required |= namespace.PermissionRead
@@ -22,7 +25,7 @@ func checkDataPermission(credentials namespace.Credentials, inode *namespace.Ino
 		required |= namespace.PermissionWrite
 	}
 	err := credentials.CheckPermission(inode, required)
-	if err != nil && access == openstate.ShareRead {
+	if err != nil && mayExecute && access == openstate.ShareRead {
 		return credentials.CheckPermission(inode, namespace.PermissionExecute)
 	}
 	return err
@@ -37,7 +40,7 @@ func (c *compound) authorizeIO(stateID nfs4.StateID, access openstate.Share) (ob
 	c.limitRelayMemory(inode.ID)
 	hasOpen, err := c.checkDataStateID(inode.ID, stateID, access)
 	if err == nil && !hasOpen {
-		err = checkDataPermission(c.credentials, &inode, access)
+		err = checkDataPermission(c.credentials, &inode, access, c.hidesExecutions())
 	}
 	return inode.ID, err
 }

@@ -102,7 +102,7 @@ func (c *compound) authorizeLayout(inode *namespace.Inode, args *nfs4.LayoutGetA
 	case args.IOMode == nfs4.IOModeReadWrite && access&openstate.ShareWrite == 0:
 		return nfs4.ErrOpenMode
 	case access == 0:
-		return checkDataPermission(c.credentials, inode, openstate.ShareRead)
+		return checkDataPermission(c.credentials, inode, openstate.ShareRead, c.hidesExecutions())
 	}
 	return nil
 }

@@ -261,7 +261,7 @@ func (o *opening) createOrOpen(directory object.FileID) error {
 	if size == nil || *size != 0 {
 		return o.registerNamedOpen(inode.ID, nil)
 	}
-	if err := checkDataPermission(o.credentials, &inode, openstate.ShareWrite); err != nil {
+	if err := checkDataPermission(o.credentials, &inode, openstate.ShareWrite, false); err != nil {
 		return err
 	}
 	o.result.AttributesSet = nfs4.NewBitmap(nfs4.AttrSize)
@@ -287,7 +287,7 @@ func (o *opening) checkOpenable(inode *namespace.Inode) error {
 	case err != nil:
 		return err
 	}
-	return checkDataPermission(o.credentials, inode, o.request.Access)
+	return checkDataPermission(o.credentials, inode, o.request.Access, o.request.IsExecution || o.hidesExecutions())
 }
 
 // registerCreator opens a file for its creator, whatever its mode.

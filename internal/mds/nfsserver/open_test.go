@@ -76,9 +76,10 @@ func TestOpenCreateModes(t *testing.T) {
 		require.Equal(t, nfs4.ErrAccess, client.call(putFile(opened.file), newWriteOperation(nfs4.AnonymousStateID)))
 		require.Equal(t, nfs4.ErrAccess, getStatus(newCreateArgs("read-only", nfs4.CreateUnchecked, 0o444)))
 	})
-	t.Run("execute permission allows reading", func(t *testing.T) {
+	t.Run("execute permission allows only an execution", func(t *testing.T) {
 		opened := client.mustOpen(namespace.RootID, newCreateArgs("program", nfs4.CreateUnchecked, 0o111))
-		require.Equal(t, nfs4.OK, client.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessRead, 0))
+		require.Equal(t, nfs4.ErrAccess, client.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessRead, 0))
+		require.Equal(t, nfs4.OK, client.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessRead|nfs4.ShareAccessExecute, 0))
 	})
 	t.Run("only regular files open", func(t *testing.T) {
 		root := putFile(namespace.RootID)
