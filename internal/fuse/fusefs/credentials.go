@@ -54,7 +54,10 @@ func (c *credentialCache) getGeneration() *credentialGeneration {
 func (c *credentialCache) getContext(caller fuse.Caller) *callerContext {
 	generation := c.getGeneration()
 	if caller.Uid == 0 {
-		// Groups add nothing to the rights of root, so its threads share an entry.
+		if cached, found := generation.contextByCaller.Load(caller); found {
+			return cached.(*callerContext)
+		}
+		// Groups add to the rights of root only under root squash, so its threads share an entry until RefreshCredentials.
 		caller.Pid = 0
 	}
 	if cached, found := generation.contextByCaller.Load(caller); found {
@@ -90,10 +93,10 @@ var _ fusedevice.CredentialRefresher = (*fileSystem)(nil)
 
 // RefreshCredentials implements fusedevice.CredentialRefresher.
 func (fs *fileSystem) RefreshCredentials(caller fuse.Caller) (hasChanged bool) {
-	if caller.Uid == 0 {
+	current := fs.credentials.readContext(caller)
+	if caller.Uid == 0 && !slices.ContainsFunc(current.Groups, func(group uint32) bool { return group != 0 }) {
 		return false
 	}
-	current := fs.credentials.readContext(caller)
 	value, _ := fs.credentials.getGeneration().contextByCaller.Swap(caller, current)
 	// Without an entry, the credentials of the request have expired since, and may differ.
 	previous, found := value.(*callerContext)
