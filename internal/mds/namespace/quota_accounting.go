@@ -84,6 +84,9 @@ func (n *Namespace) scanNewQuotas(ctx context.Context) error {
 		if err := n.scanTree(ctx, q); err != nil {
 			return err
 		}
+		if err := n.chargeOrphans(q); err != nil {
+			return err
+		}
 		n.updateQuota(q.record.Load().directory, func(record *quotaRecord) {
 			// The directory may have got another quota during the scan.
 			record.isScanning = record.isScanning && n.quotas.find(q.id) != q
@@ -129,6 +132,23 @@ func (n *Namespace) scanTree(ctx context.Context, q *quota) error {
 		}
 	}
 	return nil
+}
+
+// chargeOrphans follows scanTree, and charges the open files that lost their last name in the tree of q before the scan reached it.
+func (n *Namespace) chargeOrphans(q *quota) (chargeErr error) {
+	scanErr := n.ScanOrphans(func(id object.FileID) bool {
+		chargeErr = n.changeOrphanQuota(id, func(orphan *Inode) quotaID {
+			// An orphan whose directory is unknown or gone belongs to no tree.
+			if links, _ := n.listLiveLinks(orphan); len(links) == 1 && n.quotas.find(orphan.quota.id) == nil {
+				if directory, err := n.ReadUnlockedInode(links[0].directory); err == nil && n.quotas.find(directory.quota.id) == q {
+					return q.id
+				}
+			}
+			return orphan.quota.id
+		})
+		return chargeErr == nil
+	})
+	return errors.Join(scanErr, chargeErr)
 }
 
 // chargeEntry charges the file at location to q, and returns its ID if it is a directory.
