@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,12 +26,14 @@ type auditReport struct {
 	auditlog.Actor
 	Operation auditlog.Operation `json:"operation"`
 	jsonPath
-	NewPath    string          `json:"new_path,omitempty"`
-	RawNewPath []byte          `json:"new_path_base64,omitempty"`
-	File       object.FileID   `json:"file_id,omitempty"`
-	Detail     string          `json:"detail,omitempty"`
-	Result     auditlog.Result `json:"result"`
-	Error      string          `json:"error,omitempty"`
+	NewPath          string          `json:"new_path,omitempty"`
+	RawNewPath       []byte          `json:"new_path_base64,omitempty"`
+	OtherPaths       []jsonPath      `json:"other_paths,omitempty"`
+	HasUnlistedPaths bool            `json:"has_unlisted_paths,omitempty"`
+	File             object.FileID   `json:"file_id,omitempty"`
+	Detail           string          `json:"detail,omitempty"`
+	Result           auditlog.Result `json:"result"`
+	Error            string          `json:"error,omitempty"`
 }
 
 func newAuditCommand(global *globalFlags) *cobra.Command {
@@ -171,7 +174,7 @@ func newAuditLogCommand(global *globalFlags) *cobra.Command {
 				return output.Flush()
 			}
 			if follows {
-				return followAuditLog(command.Context(), operator, query, printEntries)
+				return global.followAuditLog(command.Context(), operator, query, printEntries)
 			}
 			return admin.ScanAuditLog(command.Context(), operator, &query, printEntries)
 		}),
@@ -183,11 +186,20 @@ func newAuditLogCommand(global *globalFlags) *cobra.Command {
 	return command
 }
 
-// followAuditLog waits through each outage that follows the first answer.
-func followAuditLog(ctx context.Context, operator *admin.Client, query auditlog.Query, visit func([]auditlog.Entry) error) error {
+// followAuditLog waits through each outage that follows the first answer, and reads the cluster key again after a rotation.
+func (g *globalFlags) followAuditLog(ctx context.Context, operator *admin.Client, query auditlog.Query, visit func([]auditlog.Entry) error) error {
+	defer func() { operator.Close() }()
 	for wasAvailable := true; ; {
 		err := admin.ScanAuditLog(ctx, operator, &query, visit)
-		isOutage := errors.Is(err, admin.ErrUnavailable) && query.After != 0
+		_, hasOtherKey := errors.AsType[*tls.CertificateVerificationError](err)
+		isOutage := (hasOtherKey || errors.Is(err, admin.ErrUnavailable)) && query.After != 0
+		if hasOtherKey && isOutage {
+			// After a failure, as while the key file is being copied, the next iteration tries again.
+			if replacement, err := g.newAdminClient(); err == nil {
+				operator.Close()
+				operator = replacement
+			}
+		}
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -208,6 +220,10 @@ func printAuditEntry(output *bufio.Writer, entry *auditlog.Entry, isJSON bool) {
 	report := auditReport{
 		Time: time.Unix(0, entry.Time), Actor: entry.Actor, Operation: entry.Operation, jsonPath: newJSONPath(string(entry.Path)),
 		NewPath: newPath.Path, RawNewPath: newPath.RawPath, File: entry.File, Detail: entry.Detail, Result: entry.Result, Error: entry.Error,
+		HasUnlistedPaths: entry.HasUnlistedPaths,
+	}
+	for _, otherPath := range entry.OtherPaths {
+		report.OtherPaths = append(report.OtherPaths, newJSONPath(string(otherPath)))
 	}
 	if isJSON {
 		encoder := json.NewEncoder(output)
@@ -224,6 +240,12 @@ func printAuditEntry(output *bufio.Writer, entry *auditlog.Entry, isJSON bool) {
 		if field.text != "" {
 			line += fmt.Sprintf(field.format, field.text)
 		}
+	}
+	for _, other := range report.OtherPaths {
+		line += "  also " + other.Path
+	}
+	if report.HasUnlistedPaths {
+		line += "  and other paths"
 	}
 	fmt.Fprintln(output, escapeControlCharacters(line))
 }

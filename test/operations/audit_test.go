@@ -95,7 +95,7 @@ func TestAuditLogRecordsGoClientsAndOperators(t *testing.T) {
 	require.Equal(t, []string{
 		"audit enable /tree ok", "trash enable /tree ok", "create /tree/run ok", "create /tree/run/\ufffd ok", "rename /tree/run/\ufffd ok",
 		"open /tree/reads denied", "open /tree/run/reads denied", "open /tree/reads denied", "chmod /tree/reads denied", "delete /tree/reads denied", "setacl /tree/reads ok",
-		"delete /tree/reads ok", "trash restore /tree/reads ok", "audit disable /tree/run failed", "delete /tree/reads ok", "delete /tree/run ok", "trash purge /tree ok",
+		"delete /tree/reads ok", "open /.snapshot/monday/tree/reads ok", "trash restore /tree/reads ok", "audit disable /tree/run failed", "delete /tree/reads ok", "delete /tree/run ok", "trash purge /tree ok",
 	}, c.summarizeAuditLog("--path", "/tree"))
 	require.Contains(t, c.runCommand("audit", "log"), `/tree/run/\xff -> /tree/reads`)
 

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -24,8 +25,9 @@ const auditGapInterval = time.Hour
 
 // entryCheck is the kernel's check of one looked-up entry.
 type entryCheck struct {
-	caller acl.Caller
-	name   string
+	caller          acl.Caller
+	name            string
+	isReadOnlyMount bool
 	// file is nil if name does not exist.
 	parent, file *fsclient.Attributes
 }
@@ -52,21 +54,38 @@ func (fs *fileSystem) reportKernelDenial(ctx context.Context, header *fuse.InHea
 		return // The directory is gone or the call is interrupted, so that fails for another reason.
 	}
 	traced, cached := readSystemCall(header.Pid), fs.credentials.getContext(header.Caller)
-	if traced.number == -1 || traced.number == unix.SYS_IO_URING_ENTER || cached.hasHiddenGroups || cached.capabilities != nil {
+	call := traced.decodePathCall()
+	if call.paths == nil || cached.hasHiddenGroups || cached.capabilities != nil {
 		fs.reportAuditGap(ctx, header, denial{parent.Handle, name, auditlog.Gap, syscall.EACCES})
 		return
 	}
-	call := traced.decodePathCall()
 	findDenial := func(credentials *callerContext) denial {
-		caller := acl.Caller{UID: credentials.UID, GID: credentials.GID, Groups: credentials.Groups}
-		return entryCheck{caller: caller, name: name, parent: &parent, file: file}.findDenial(call)
+		return entryCheck{caller: credentials.toACLCaller(), name: name, parent: &parent, file: file}.findDenial(call)
 	}
 	if findDenial(cached).errno == 0 {
 		return
 	}
 	// The cached credentials can lack a new group.
-	if found := findDenial(fs.credentials.readContext(header.Caller)); found.errno != 0 {
+	if found := findDenial(fs.credentials.readContext(header.Caller)); found.operation == auditlog.Gap {
+		fs.reportAuditGap(ctx, header, found)
+	} else if found.errno != 0 {
 		fs.sendDenial(ctx, header, found)
+	}
+}
+
+func (c *callerContext) toACLCaller() acl.Caller {
+	return acl.Caller{UID: c.UID, GID: c.GID, Groups: c.Groups}
+}
+
+// reportUnwalkedDirectory follows the GETATTR with which the kernel checks the permissions of a directory. No LOOKUP
+// precedes it for the root of a mount, a working directory or a descriptor, and the request does not tell a check from a stat.
+func (fs *fileSystem) reportUnwalkedDirectory(ctx context.Context, header *fuse.InHeader, directory *fsclient.Attributes) {
+	if !fsclient.IsAudited(directory) || header.Uid == 0 || fs.pathCalls.IsChild(header.Pid) {
+		return
+	}
+	check := entryCheck{caller: fs.credentials.getContext(header.Caller).toACLCaller()}
+	if !check.isPermitted(directory, acl.Read|acl.Execute) && fs.threadWalks.updateWalk(header.Pid, func(*threadWalk) {}).latest.nodeID != header.NodeId {
+		fs.reportAuditGap(ctx, header, denial{directory.Handle, "", auditlog.Gap, syscall.EACCES})
 	}
 }
 
@@ -90,7 +109,7 @@ func (c entryCheck) isPermitted(file *fsclient.Attributes, required acl.Permissi
 	return acl.File{Mode: file.Mode, UID: file.UID, GID: file.GID, ACLs: fsclient.GetACLExtension(file)}.IsPermitted(c.caller, required)
 }
 
-// findDenial finds none if the name occurs both inside a path and at its end, because it cannot tell which one was looked up.
+// findDenial returns a gap if the name occurs both inside a path and at its end, or only in the target of a symbolic link, and the kernel may refuse the call.
 func (c entryCheck) findDenial(call pathCall) denial {
 	nextName, isLast := call.findComponent(c.name)
 	isDirectory := c.file != nil && c.file.IsDir()
@@ -98,10 +117,20 @@ func (c entryCheck) findDenial(call pathCall) denial {
 	switch {
 	case isDirectory && nextName != "" && !isLast && !c.isPermitted(c.file, acl.Execute):
 		return denial{c.file.Handle, nextName, auditlog.Lookup, syscall.EACCES}
+	// These calls check the mount before they look up their last component.
+	case isDirectory && c.isReadOnlyMount && (call.operation == auditlog.Delete || call.operation == auditlog.Rename) && call.isFinalDirectory(c.name):
+		return denial{c.file.Handle, nextName, call.operation, syscall.EROFS}
 	// A regular file with a name that the paths lack is the target of a final symbolic link.
 	case nextName == "" && (isLast || isRegular), isLast && isRegular:
 		operation, errno := c.checkFinalComponent(call)
 		return denial{c.parent.Handle, c.name, operation, errno}
+	case isLast:
+		if _, errno := c.checkFinalComponent(call); errno == 0 && (!isDirectory || c.isPermitted(c.file, acl.Execute)) {
+			break
+		}
+		fallthrough
+	case isDirectory && nextName == "" && !c.isPermitted(c.file, acl.Read|acl.Execute):
+		return denial{c.parent.Handle, c.name, auditlog.Gap, syscall.EACCES}
 	}
 	return denial{}
 }
@@ -109,18 +138,29 @@ func (c entryCheck) findDenial(call pathCall) denial {
 func (c entryCheck) checkFinalComponent(call pathCall) (auditlog.Operation, syscall.Errno) {
 	mayChangeEntries := c.isPermitted(c.parent, acl.Write|acl.Execute)
 	if c.file == nil {
-		if call.operation == auditlog.Create || call.operation == auditlog.Open && call.openFlags&unix.O_CREAT != 0 {
-			return auditlog.Create, requireCondition(mayChangeEntries, syscall.EACCES)
+		if call.operation == auditlog.Create || call.operation == auditlog.Open && call.openFlags&unix.O_CREAT != 0 || call.operation == auditlog.Link && call.isTarget(c.name) {
+			return auditlog.Create, cmp.Or(
+				requireCondition(!c.isReadOnlyMount, syscall.EROFS), requireCondition(mayChangeEntries, syscall.EACCES), requireCondition(!call.createsDevice, syscall.EPERM))
 		}
-		return call.operation, requireCondition(mayChangeEntries || !call.isRenameTarget(c.name), syscall.EACCES)
+		return call.operation, requireCondition(mayChangeEntries || !call.isTarget(c.name), syscall.EACCES)
 	}
 	isOwner, isSymlink := c.caller.UID == c.file.UID, c.file.Mode&syscall.S_IFMT == syscall.S_IFLNK
 	switch {
+	case call.operation == auditlog.Create:
+	case call.operation == auditlog.Link:
+		// With the setting fs.protected_hardlinks, the kernel refuses such a source.
+		return auditlog.Gap, requireCondition(isOwner || call.isTarget(c.name) || c.isPermitted(c.file, acl.Read|acl.Write), syscall.EPERM)
+	case c.isReadOnlyMount && call.isChange() && !isSymlink && (call.operation != auditlog.Open || !c.file.IsDir()):
+		return call.operation, syscall.EROFS
 	case call.operation == auditlog.Delete || call.operation == auditlog.Rename:
 		if !mayChangeEntries {
 			return call.operation, syscall.EACCES
 		}
-		return call.operation, requireCondition(c.parent.Mode&syscall.S_ISVTX == 0 || isOwner || c.caller.UID == c.parent.UID, syscall.EPERM)
+		// The move of a directory rewrites its entry for the parent.
+		movesDirectory := call.operation == auditlog.Rename && c.file.IsDir() && call.changesDirectory() && call.endsPath(0, c.name)
+		return call.operation, cmp.Or(
+			requireCondition(c.parent.Mode&syscall.S_ISVTX == 0 || isOwner || c.caller.UID == c.parent.UID, syscall.EPERM),
+			requireCondition(!movesDirectory || c.isPermitted(c.file, acl.Write), syscall.EACCES))
 	case isSymlink:
 	case call.operation == auditlog.Open:
 		return c.checkOpen(call.openFlags)
@@ -128,8 +168,15 @@ func (c entryCheck) checkFinalComponent(call pathCall) (auditlog.Operation, sysc
 		return call.operation, requireCondition(!call.entersDirectory || !c.file.IsDir() || c.isPermitted(c.file, acl.Execute), syscall.EACCES)
 	case call.operation == auditlog.Truncate:
 		return call.operation, requireCondition(c.file.IsDir() || c.isPermitted(c.file, acl.Write), syscall.EACCES)
-	case call.operation == auditlog.Chmod || call.operation == auditlog.SetACL:
+	case call.operation == auditlog.Chmod || call.operation == auditlog.SetACL || call.requiresOwner:
 		return call.operation, requireCondition(isOwner, syscall.EPERM)
+	case call.operation == auditlog.SetTimes:
+		return call.operation, requireCondition(isOwner || c.isPermitted(c.file, acl.Write), syscall.EACCES)
+	case call.operation == auditlog.GetXattr:
+		return call.operation, requireCondition(c.isPermitted(c.file, acl.Read), syscall.EACCES)
+	case call.operation == auditlog.SetXattr:
+		isSticky := c.file.IsDir() && c.file.Mode&syscall.S_ISVTX != 0
+		return call.operation, cmp.Or(requireCondition(isOwner || !isSticky, syscall.EPERM), requireCondition(c.isPermitted(c.file, acl.Write), syscall.EACCES))
 	case call.operation == auditlog.Chown:
 		const unchangedID = math.MaxUint32
 		isMember := call.gid == c.file.GID || call.gid == c.caller.GID || slices.Contains(c.caller.Groups, call.gid)

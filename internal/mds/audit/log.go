@@ -11,6 +11,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/lru"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/auditlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -39,12 +40,20 @@ type Log struct {
 	// omissionMutex orders the two gap entries of a period without space, in which omittedCount is positive.
 	omissionMutex sync.Mutex
 	omittedCount  uint64
+
+	// gapMutex guards the time of the latest BeginUserGap of each user.
+	gapMutex      sync.Mutex
+	gapTimeByUser *lru.Map[clientUser, time.Time]
 }
 
 // Open returns the log of leader's term, and completes the entries of commands that an earlier term has interrupted.
-func Open(leader *metastore.Leader) (*Log, error) {
-	termStart := auditlog.Position(metastore.GetFirstID(leader.Term()))
+func Open(leader *metastore.Leader) (*Log, error) { return OpenInTerm(leader, leader.Term()) }
+
+// OpenInTerm is Open for a restore, whose entries must follow every position that a reader has seen in the lost terms.
+func OpenInTerm(leader *metastore.Leader, term uint64) (*Log, error) {
+	termStart := auditlog.Position(metastore.GetFirstID(term))
 	l := &Log{ReadClock: time.Now, leader: leader, termStart: termStart, lastPosition: termStart, retention: retentionRecord{duration: auditlog.DefaultRetention}}
+	l.gapTimeByUser = lru.NewMap[clientUser, time.Time](maxGapUserCount)
 	if _, err := records.GetValue(leader, retentionKey, &l.retention); err != nil {
 		return nil, err
 	}
@@ -64,6 +73,9 @@ type storedEntry struct {
 func (e *storedEntry) CodeXDR(c *xdr.Codec) {
 	if e.Entry.CodeXDR(c); c.HasMoreFields() {
 		xdr.Int64(c, &e.highestTime)
+	}
+	if len(e.OtherPaths) > 0 || e.HasUnlistedPaths || c.IsDecoding() && c.HasMoreFields() {
+		e.CodeOtherPaths(c)
 	}
 }
 

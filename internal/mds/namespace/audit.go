@@ -280,13 +280,10 @@ func (n *Namespace) describeLink(id object.FileID) Location {
 			}
 		}
 		// The cached bucket can be older than an inode that was read without its lock.
-		var candidates bucket
-		candidates.nameHash, _ = splitCookie(link.cookie)
-		if _, err := readRecord(n.leader, makeBucketKey(link.directory, candidates.nameHash), &candidates); err != nil || inode.LinkCount == 0 {
+		if name, found, err := n.findLinkName(id, link); err != nil || inode.LinkCount == 0 {
 			break
-		}
-		if index := slices.IndexFunc(candidates.entries, func(entry Entry) bool { return entry.ID == id }); index >= 0 {
-			return Location{link.directory, candidates.entries[index].Name}
+		} else if found {
+			return Location{link.directory, name}
 		}
 	}
 	return Location{link.directory, unknownName}

@@ -2,6 +2,7 @@ package nfsserver
 
 import (
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/audit"
@@ -19,6 +20,9 @@ import (
 // of an audited file, which nfs4.OpenResultAudited and DiscardClientCaches ensure.
 
 var errnoNameByDenial = map[nfs4.Status]string{nfs4.ErrAccess: "EACCES", nfs4.ErrPerm: "EPERM", nfs4.ErrROFS: "EROFS"}
+
+// nameOperations concern one name, and not the other names of its file.
+var nameOperations = []auditlog.Operation{auditlog.Create, auditlog.Delete, auditlog.Rename, auditlog.Lookup, auditlog.Gap}
 
 // GetAuditLog returns the audit log of this term.
 func (s *Server) GetAuditLog() *audit.Log { return s.auditLog }
@@ -76,11 +80,15 @@ func (c *compound) isEventAudited(event auditEvent, file object.FileID) bool {
 }
 
 func (c *compound) newAuditEntry(event auditEvent, file object.FileID) auditlog.Entry {
-	return auditlog.Entry{
+	entry := auditlog.Entry{
 		Actor:     auditlog.Actor{UID: new(c.principal), Host: c.peer.host.String(), Client: c.sessions.GetName(c.client)},
 		Operation: event.operation, Path: c.describeLocation(event.subject), NewPath: c.describeLocation(event.target),
 		File: file, Detail: event.detail, Result: auditlog.OK,
 	}
+	if file != 0 && !slices.Contains(nameOperations, event.operation) {
+		entry.OtherPaths, entry.HasUnlistedPaths = c.namespace.ListOtherAuditedPaths(file, string(entry.Path))
+	}
+	return entry
 }
 
 func (c *compound) describeLocation(location namespace.Location) []byte {
@@ -113,14 +121,16 @@ func (c *compound) auditResult(arguments nfs4.Args, previous object.FileID, resu
 	case *nfs4.OpenArgs:
 		c.auditOpen(args, previous, result.(*nfs4.OpenResult))
 	case *nfs4.ReadArgs:
-		c.auditIO(args, args.StateID)
+		c.auditIO(auditlog.Read, previous, args.StateID)
 	case *nfs4.WriteArgs:
-		c.auditIO(args, args.StateID)
+		c.auditIO(auditlog.Write, previous, args.StateID)
+	case *nfs4.AllocateArgs:
+		c.auditIO(auditlog.Write, previous, args.StateID)
+	case *nfs4.CloneArgs:
+		c.auditIO(auditlog.Read, c.saved.file, args.SourceStateID)
+		c.auditIO(auditlog.Write, previous, args.TargetStateID)
 	case *nfs4.AccessArgs:
-		// Linux sends no LOOKUP to a directory for which ACCESS has denied it.
-		if granted := result.(*nfs4.AccessResult); granted.Supported&^granted.Access&nfs4.AccessLookup != 0 && c.profile.Has(clientstate.CachesNames) {
-			c.recordDenials([]auditEvent{{operation: auditlog.Lookup, subject: locateFile(previous)}}, nfs4.ErrAccess)
-		}
+		c.auditLinuxAccess(previous, result.(*nfs4.AccessResult))
 	case *nfs4.ReportDenialArgs:
 		c.recordDenials(c.listEvents(args), args.Status)
 	case *nfs4.RenameArgs:
@@ -136,24 +146,30 @@ func (c *compound) auditResult(arguments nfs4.Args, previous object.FileID, resu
 // auditOpen takes the directory of an open by name, or else the file. A reclaim continues an open that has its entry.
 func (c *compound) auditOpen(args *nfs4.OpenArgs, previous object.FileID, result *nfs4.OpenResult) {
 	event := auditEvent{operation: auditlog.Open, subject: namespace.Location{Directory: previous, Name: args.Name}, detail: describeAccess(args)}
-	if args.Claim == nfs4.ClaimPrevious || c.current.openCause == openedOnRequest || !c.isEventAudited(event, c.current.file) {
+	if args.Claim == nfs4.ClaimPrevious || c.current.openCause == openedOnRequest {
 		return
 	}
-	if c.profile == clientstate.NativeProfile {
+	isAudited := c.isEventAudited(event, c.current.file)
+	// A move of the live file can make its versions audited, and invalidates none of them.
+	if c.profile == clientstate.NativeProfile && (isAudited || namespace.IsInSnapshot(c.current.file)) {
 		result.Flags |= nfs4.OpenResultAudited
 	}
-	if c.current.openCause != openedByCreation {
-		c.submitAccessEntry(c.newAuditEntry(event, c.current.file))
+	if isAudited && c.current.openCause != openedByCreation {
+		entry := c.newAuditEntry(event, c.current.file)
+		if c.mayLinuxRefuseOpen(args) {
+			entry.Result, entry.Error = auditlog.Unknown, "the user may only read or only execute the file, and the host does not say which it attempts"
+		}
+		c.submitAccessEntry(entry)
 	}
 }
 
 // auditIO records the I/O that no open has preceded.
-func (c *compound) auditIO(args nfs4.Args, stateID nfs4.StateID) {
+func (c *compound) auditIO(operation auditlog.Operation, file object.FileID, stateID nfs4.StateID) {
 	if stateID != nfs4.AnonymousStateID && stateID != nfs4.ReadBypassStateID {
 		return
 	}
-	if event := c.listEvents(args)[0]; c.isEventAudited(event, 0) {
-		c.submitAccessEntry(c.newAuditEntry(event, c.current.file))
+	if event := (auditEvent{operation: operation, subject: locateFile(file)}); c.isEventAudited(event, 0) {
+		c.submitAccessEntry(c.newAuditEntry(event, file))
 	}
 }
 

@@ -148,7 +148,7 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 	if err := deleteClientRecords(leader); err != nil {
 		return Summary{}, err
 	}
-	auditLog, err := audit.Open(leader)
+	auditLog, err := audit.OpenInTerm(leader, term)
 	if err != nil {
 		return Summary{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -37,7 +38,7 @@ const (
 
 // IsReportable reports whether a mount may report a denial of o. Gap stands for the denials that it cannot detect.
 func (o Operation) IsReportable() bool {
-	return slices.Contains([]Operation{Open, Create, Delete, Rename, Truncate, Chmod, Chown, SetACL, Lookup, List, Gap}, o)
+	return slices.Contains([]Operation{Open, Create, Delete, Rename, Truncate, Chmod, Chown, SetACL, Lookup, List, SetTimes, GetXattr, SetXattr, Gap}, o)
 }
 
 // Gap is the operation of an entry which states that other entries are missing.
@@ -52,7 +53,7 @@ const (
 	Denied Result = "denied"
 	// Failed is a command that has returned an error. It can have had part of its effect.
 	Failed Result = "failed"
-	// Unknown is the result of a gap, and of a command whose end the server has not seen.
+	// Unknown is the result of a gap, of a command whose end the server has not seen, and of an open that the client's host may have refused.
 	Unknown Result = "unknown"
 )
 
@@ -65,6 +66,9 @@ const (
 
 // maxFieldLength limits each text of a stored entry, in bytes.
 const maxFieldLength = 16 << 10
+
+// MaxOtherPathCount limits Entry.OtherPaths.
+const MaxOtherPathCount = 32
 
 // Actor is the origin of an operation.
 type Actor struct {
@@ -84,10 +88,14 @@ type Entry struct {
 	Operation Operation `json:"operation"`
 	Path      []byte    `json:"path,omitempty"`
 	// NewPath is the target of a rename, a link or a restore.
-	NewPath []byte        `json:"new_path,omitempty"`
-	File    object.FileID `json:"file_id,omitempty"`
-	Detail  string        `json:"detail,omitempty"`
-	Result  Result        `json:"result"`
+	NewPath []byte `json:"new_path,omitempty"`
+	// OtherPaths holds the file's other names in audited trees. CodeXDR omits it; see CodeOtherPaths.
+	OtherPaths [][]byte `json:"other_paths,omitempty"`
+	// HasUnlistedPaths means that OtherPaths can be incomplete.
+	HasUnlistedPaths bool          `json:"has_unlisted_paths,omitempty"`
+	File             object.FileID `json:"file_id,omitempty"`
+	Detail           string        `json:"detail,omitempty"`
+	Result           Result        `json:"result"`
 	// Error explains a Result other than OK.
 	Error string `json:"error,omitempty"`
 }
@@ -104,6 +112,12 @@ func (e *Entry) CodeXDR(c *xdr.Codec) {
 	}
 	codeField(c, &e.Path)
 	codeField(c, &e.NewPath)
+}
+
+// CodeOtherPaths codes the fields that only the entries of clients have.
+func (e *Entry) CodeOtherPaths(c *xdr.Codec) {
+	xdr.SliceFunc(c, &e.OtherPaths, MaxOtherPathCount, codeField[[]byte])
+	xdr.Bool(c, &e.HasUnlistedPaths)
 }
 
 // codeField replaces the middle of an overlong field by "...", so that no input can prevent an entry.
@@ -140,13 +154,31 @@ func (q *Query) Selects(entry *Entry) bool {
 		return entry.Time >= q.Since
 	}
 	hasUser := q.UID == nil || entry.UID != nil && *entry.UID == *q.UID
-	hasPath := len(q.Path) == 0 || slices.ContainsFunc([][]byte{entry.Path, entry.NewPath}, q.coversPath)
-	return entry.Time >= q.Since && hasUser && hasPath
+	return entry.Time >= q.Since && hasUser && (len(q.Path) == 0 || q.concernsTree(entry))
 }
 
-func (q *Query) coversPath(path []byte) bool {
-	rest, hasPrefix := bytes.CutPrefix(path, q.Path)
-	return hasPrefix && (len(rest) == 0 || rest[0] == '/' || string(q.Path) == "/")
+// treeOperations also change the files below their paths.
+var treeOperations = []Operation{Rename, "snapshot restore", "trash restore", "trash purge"}
+
+func (q *Query) concernsTree(entry *Entry) bool {
+	return entry.HasUnlistedPaths || slices.ContainsFunc(append([][]byte{entry.Path, entry.NewPath}, entry.OtherPaths...), func(path []byte) bool {
+		return isInTree(path, q.Path) || isInTree(removeSnapshotName(path), q.Path) ||
+			len(path) > 0 && slices.Contains(treeOperations, entry.Operation) && isInTree(q.Path, path)
+	})
+}
+
+func isInTree(path, tree []byte) bool {
+	rest, hasPrefix := bytes.CutPrefix(path, tree)
+	return hasPrefix && (len(rest) == 0 || rest[0] == '/' || string(tree) == "/")
+}
+
+// removeSnapshotName returns the live path that corresponds to a path in a snapshot, and any other path unchanged.
+func removeSnapshotName(path []byte) []byte {
+	tree, rest, _ := bytes.Cut(path, []byte("/"+coherence.SnapshotDirectoryName+"/"))
+	if index := bytes.IndexByte(rest, '/'); index >= 0 {
+		return slices.Concat(tree, rest[index:])
+	}
+	return path
 }
 
 // Page is a part of the result of a Query, which is complete once Last reaches End. It can be empty before that.
