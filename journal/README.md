@@ -646,6 +646,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A metadata restore did not know clones and retained files](restore-ignores-clones.md)
 - [Snapshots blocked a drain, and a writer on full disks](retained-files-block-maintenance.md)
 - [`snapshot restore` bypassed the rules of ordinary changes](snapshot-restore-bypasses-rules.md)
+- [A transient read error damaged a snapshot](read-error-damages-snapshot.md)
 - [A snapshot shared mirrors that still differed](snapshot-shares-undecided-mirrors.md)
 - [A snapshot had the old mode with data that was written after `chmod`](snapshot-takes-writes-after-chmod.md)
 - [replicate trusted that its destination was as it had left it](replicate-trusts-destination.md)

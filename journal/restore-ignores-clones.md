@@ -17,6 +17,11 @@ The report suggested handing the mirrors of a lost file to the content file. Tha
 
 Snapshot content that an earlier restore has recorded as lost stays so, unless it is empty.
 
+## A seeded test
+
+`operator/backup-beside-snapshots-and-clones` takes a backup at a random moment of writes, clones, snapshots and snapshot restores. It passed with 43 seeds, and failed with 3 of 3 on the fourth release.
+In the first 12 runs, up to 23 of 40 files in snapshots were reported as lost. The manual allows that for a deleted snapshot, and for a file that was unverified at the backup, as most are in this load.
+
 ## Cost
 
 No format changes. A tree gets no new snapshot while one of its files is `unavailable`. Speed was not measured.

@@ -94,6 +94,21 @@ func (t *transaction) addHistoryRecord(keyPrefix []byte, holders holderSet, reco
 	}
 }
 
+// loadPreservedRecords reads what preserveInodes may need, because a commit cannot fail.
+func (t *transaction) loadPreservedRecords() error {
+	for i := range t.members {
+		m := &t.members[i]
+		if m.exists && (m.inode.xattrCount > 0 || m.inode.Type == TypeSymlink) && m.inode.getHistory().changedAfter < t.snapshots.latest {
+			records, err := t.namespace.readAttachedRecords(&m.inode)
+			if err != nil {
+				return err
+			}
+			m.preservedRecords = &records
+		}
+	}
+	return nil
+}
+
 // preserveInodes stores the previous value of each changed inode that a snapshot holds.
 func (t *transaction) preserveInodes() {
 	latest := t.snapshots.latest
@@ -112,8 +127,9 @@ func (t *transaction) preserveInode(m *member) {
 	holders := t.findHolders(m.node.id, min(history.changedAfter, history.contentAfter))
 	version := inodeVersion{holders: table.addHolders(nil, history.changedAfter, holders...), inode: m.node.inode}
 	if len(version.holders) > 0 {
-		// After an error, a reader finds fewer records than the inode announces, and gets EIO.
-		version.attachedRecords, _ = t.namespace.readAttachedRecords(&version.inode)
+		if m.preservedRecords != nil {
+			version.attachedRecords = *m.preservedRecords
+		}
 		t.addHistoryRecord(makeFileKey(inodeVersionTable, m.node.id), version.holders, &version, 0)
 	}
 	m.inode.changeHistory(func(next *inodeHistory) {

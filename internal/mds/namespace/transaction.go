@@ -45,6 +45,8 @@ type member struct {
 	inode     Inode
 	exists    bool
 	isChanged bool
+	// preservedRecords is nil unless a snapshot may hold the inode, and it has such records.
+	preservedRecords *attachedRecords
 }
 
 var transactionPool = sync.Pool{New: func() any { return new(transaction) }}
@@ -83,6 +85,10 @@ func (n *Namespace) beginTransaction(newID object.FileID, ids ...object.FileID) 
 		m.inode, m.exists = m.node.inode, m.node.exists
 	}
 	t.snapshots = n.snapshots.Load()
+	if err := t.loadPreservedRecords(); err != nil {
+		t.release()
+		return nil, err
+	}
 	return t, nil
 }
 
