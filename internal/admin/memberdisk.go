@@ -26,6 +26,8 @@ type MemberDisk struct {
 	// FreeBytes includes the member's reserve file.
 	FreeBytes uint64     `json:"free_bytes"`
 	Level     SpaceLevel `json:"level"`
+	// IsExhausted means that the disk is full, and has no space left for what snapshots and the trash retain of a change.
+	IsExhausted bool `json:"exhausted,omitempty"`
 }
 
 // NeedsSpace reports whether the operator must free space or inodes.

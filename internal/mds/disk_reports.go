@@ -19,7 +19,7 @@ const (
 	diskReportInterval = 5 * time.Second
 )
 
-// monitorDisk maintains the reserve file until ctx ends. The reports have their own goroutine, because they wait for the leader.
+// monitorDisk maintains the reserve file and the limit of the log until ctx ends. The reports have their own goroutine, because they wait for the leader.
 func (n *node) monitorDisk(ctx context.Context, monitor *diskspace.Monitor) {
 	measurements := make(chan admin.MemberDisk)
 	var reporter sync.WaitGroup
@@ -28,7 +28,11 @@ func (n *node) monitorDisk(ctx context.Context, monitor *diskspace.Monitor) {
 	defer close(measurements)
 	logLimit := rate.Sometimes{Interval: time.Minute}
 	for contexttime.Sleep(ctx, diskCheckInterval) {
+		monitor.Database = n.store.GetDatabaseSpace()
 		disk, err := monitor.UpdateReserve()
+		if disk.Level != "" {
+			n.store.LimitLog(*monitor.GetLogSpace())
+		}
 		if err != nil || disk.NeedsSpace() {
 			logLimit.Do(func() {
 				n.config.Logger.Warn("the member's disk lacks space, inodes or a reserve file", "space", disk.Level, "free_bytes", disk.FreeBytes, "error", err)
@@ -44,18 +48,18 @@ func (n *node) monitorDisk(ctx context.Context, monitor *diskspace.Monitor) {
 func (n *node) sendDiskReports(ctx context.Context, measurements <-chan admin.MemberDisk) {
 	leader := n.newLeaderClient(0)
 	defer leader.Close()
-	var reportedLevel admin.SpaceLevel
+	var reported admin.MemberDisk
 	var reportedTerm uint64
 	var reportTime time.Time
 	for disk := range measurements {
 		status := n.store.GetStatus()
-		isReported := disk.Level == reportedLevel && status.Term == reportedTerm && time.Since(reportTime) < diskReportInterval
+		isReported := disk.Level == reported.Level && disk.IsExhausted == reported.IsExhausted && status.Term == reportedTerm && time.Since(reportTime) < diskReportInterval
 		if isReported || status.LeaderID == 0 {
 			continue
 		}
 		// A leader of an earlier release refuses the call, which is then repeated only at the interval.
 		if err := leader.ReportMemberDisk(ctx, admin.MemberDiskReport{MemberID: n.config.MemberID, Disk: disk}); !errors.Is(err, admin.ErrUnavailable) {
-			reportedLevel, reportedTerm, reportTime = disk.Level, status.Term, time.Now()
+			reported, reportedTerm, reportTime = disk, status.Term, time.Now()
 		}
 	}
 }

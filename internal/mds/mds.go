@@ -144,7 +144,7 @@ func Run(ctx context.Context, config Config) error {
 		Directory: config.Directory, MemberID: config.MemberID, Peers: peers, Listener: config.Key.GuardListener(config.RaftListener),
 		ServerTLS: config.Key.ServerTLSConfig(), ClientTLS: config.Key.ClientTLSConfig(), Logger: config.Logger,
 		CallWitness: serverregistry.NewWitnessCall(ctx, config.Key.ClientTLSConfig()),
-		LoadTerms:   serverregistry.LoadTerms,
+		LoadTerms:   serverregistry.LoadTerms, LogSpace: disk.GetLogSpace(),
 		CountReachableServers: func(ctx context.Context, addresses []string) int {
 			return serverregistry.CountReachableServers(ctx, config.Key.ClientTLSConfig(), addresses)
 		},

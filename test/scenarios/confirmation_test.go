@@ -141,6 +141,8 @@ func TestRollbackByOneChangeIsReplayedOrRefused(t *testing.T) {
 	c.applyToNodes(c.KillNode, "mds0", "ds0", "ds1")
 	c.client.Abort()
 	c.restoreDisk("mds0", image)
+	// As after a volume snapshot, nothing reveals a copy, which would wait for the other data server.
+	require.NoError(t, os.Remove(filepath.Join(c.getNode("mds0").Directory, "origin")))
 	c.requireReplayOrRefusal("/second")
 }
 

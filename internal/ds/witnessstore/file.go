@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/recordfile"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
@@ -50,15 +49,6 @@ func (r *revision) CodeXDR(c *xdr.Codec) {
 	if r.record.CodeXDR(c); c.HasMoreFields() {
 		xdr.Int64(c, &r.birthTime)
 	}
-}
-
-// readBirthTime returns the creation time of file in nanoseconds, which no copy preserves. It is 0 if unknown.
-func readBirthTime(file vfs.File) int64 {
-	var status unix.Statx_t
-	if file.Fd() == vfs.InvalidFd || unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
-		return 0
-	}
-	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec)
 }
 
 // recordFile has two preallocated slots, which are overwritten in turn. A write thus
@@ -165,7 +155,7 @@ func (s *Store) loadFile(path string) (_ *recordFile, err error) {
 	if file.opened, err = s.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
-	file.birthTime = readBirthTime(file.opened)
+	file.birthTime = durabledir.ReadBirthTime(file.opened)
 	for slotIndex := range slotCount {
 		stored, slotErr := readSlot(file.opened, slotIndex)
 		if err = errors.Join(err, slotErr); stored.number > file.durableNumber {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 )
 
 const (
@@ -20,9 +21,11 @@ const (
 	// reserveStepBytes is the unit of the reserve file's size.
 	reserveStepBytes = 1 << 20
 
-	// The margin is a sixteenth of the disk, within these bounds.
+	// The base margin is a sixteenth of the disk, within these bounds.
 	minMarginBytes = 32 << 20
 	maxMarginBytes = 512 << 20
+	// maxCompactionBytes is the usual size of the database's level 0 and base level, which one compaction rewrites.
+	maxCompactionBytes = 96 << 20
 	// A disk with more than maxLowBytes free has no warning, and needs no reserve file yet.
 	maxLowBytes = 4 << 30
 	// bytesPerInode converts free inodes to the space that they can hold. Most files of the metastore are larger.
@@ -32,7 +35,11 @@ const (
 // Monitor measures the disk of one member. It is not safe for concurrent use.
 type Monitor struct {
 	Directory string
-	level     admin.SpaceLevel
+	// Database is zero until the store is open.
+	Database metastore.DatabaseSpace
+	level    admin.SpaceLevel
+	// logSpace is nil until the first measurement.
+	logSpace *metastore.LogSpace
 }
 
 // measurement is one result of statfs.
@@ -41,10 +48,31 @@ type measurement struct {
 	capacityBytes, freeBytes, reserveBytes uint64
 	// usableBytes is the part of freeBytes for which there are inodes.
 	usableBytes uint64
+	database    metastore.DatabaseSpace
 }
 
-func (m measurement) getMargin() uint64 {
+func (m measurement) getBaseMargin() uint64 {
 	return min(max(m.capacityBytes/16, minMarginBytes), maxMarginBytes)
+}
+
+// getMargin adds room for compactions, and for what a snapshot retains when all files are deleted. See journal/members-fill-their-disks.md.
+func (m measurement) getMargin() uint64 {
+	return min(m.getBaseMargin()+m.database.LiveBytes*3/2, maxMarginBytes)
+}
+
+func (m measurement) getLowLimit() uint64 {
+	return max(3*m.getMargin(), min(m.capacityBytes/4, maxLowBytes))
+}
+
+// computeLogSpace gives the log only the space whose use causes no warning, because a snapshot can replace it.
+func (m measurement) computeLogSpace() *metastore.LogSpace {
+	margin := m.getMargin()
+	return &metastore.LogSpace{GrowthBytes: int64(m.usableBytes) - int64(m.getLowLimit()+margin), MinBytes: int64(margin / 4)}
+}
+
+// isExhausted reports whether further growth of the database could make a compaction fail.
+func (m measurement) isExhausted() bool {
+	return m.usableBytes+m.database.TransientBytes < m.getBaseMargin()/2+min(m.database.LiveBytes, maxCompactionBytes)
 }
 
 func (m measurement) computeReserveSize() uint64 {
@@ -60,7 +88,7 @@ func (m measurement) computeLevel(previous admin.SpaceLevel) admin.SpaceLevel {
 	margin := m.getMargin()
 	limitByLevel := map[admin.SpaceLevel]uint64{
 		admin.SpaceFull: 2 * margin,
-		admin.SpaceLow:  max(3*margin, min(m.capacityBytes/4, maxLowBytes)),
+		admin.SpaceLow:  m.getLowLimit(),
 	}
 	limitByLevel[previous] += margin / 2
 	for _, level := range []admin.SpaceLevel{admin.SpaceFull, admin.SpaceLow} {
@@ -88,8 +116,13 @@ func (m *Monitor) measureDisk() (result measurement, err error) {
 	if statistics.Files != 0 && statistics.Ffree < result.freeBytes/bytesPerInode {
 		result.usableBytes = statistics.Ffree * bytesPerInode
 	}
+	result.database = m.Database
+	m.logSpace = result.computeLogSpace()
 	return result, nil
 }
+
+// GetLogSpace returns the result of the latest measurement, or nil if there was none.
+func (m *Monitor) GetLogSpace() *metastore.LogSpace { return m.logSpace }
 
 // ShrinkReserve frees the margin that the metastore needs to open. It creates nothing, and accepts a missing directory.
 func (m *Monitor) ShrinkReserve() error {
@@ -99,6 +132,8 @@ func (m *Monitor) ShrinkReserve() error {
 	} else if err != nil {
 		return err
 	}
+	// The size of the database is unknown, so the margin may be the largest.
+	current.database.LiveBytes = maxMarginBytes
 	return m.resizeReserve(current.reserveBytes, min(current.reserveBytes, current.computeReserveSize()))
 }
 
@@ -109,7 +144,7 @@ func (m *Monitor) UpdateReserve() (admin.MemberDisk, error) {
 		return admin.MemberDisk{}, err
 	}
 	m.level = current.computeLevel(m.level)
-	disk := admin.MemberDisk{CapacityBytes: current.capacityBytes, FreeBytes: current.freeBytes, Level: m.level}
+	disk := admin.MemberDisk{CapacityBytes: current.capacityBytes, FreeBytes: current.freeBytes, Level: m.level, IsExhausted: current.isExhausted()}
 	return disk, m.resizeReserve(current.reserveBytes, current.computeReserveSize())
 }
 

@@ -108,6 +108,9 @@ func (n *node) beginRecording(current *campaign) {
 	}
 	ctx, endCalls := context.WithCancel(n.supervisor.ctx)
 	current.stage, current.election, current.endCalls = campaignRecording, quorum.NewElection(current.term, len(n.config.listVoterIDs()), sets), endCalls
+	if n.isDirectoryCopy {
+		current.election.RecordLogCopy()
+	}
 	witnesses := current.election.ListWitnesses()
 	current.untriedCount = len(witnesses)
 	for _, target := range witnesses {

@@ -31,6 +31,9 @@ func (n *node) updateTrust() {
 	}
 	term, err := n.index.Term(n.state.Commit)
 	n.isTrusted = err == nil && term == n.state.Term && earlier.compare(entryID{term, n.state.Commit}) < 0
+	if n.isTrusted {
+		n.adoptDirectory()
+	}
 }
 
 func (n *node) handleAcknowledgment(message *raftpb.Message) {

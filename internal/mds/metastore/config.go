@@ -38,6 +38,8 @@ type Config struct {
 	CountReachableServers func(ctx context.Context, addresses []string) int
 	// LoadTerms returns the records, in order, that each Leader has stored with its first batch. It may be nil.
 	LoadTerms func(PrefixScan) ([]TermRecord, error)
+	// LogSpace limits the log from Open on. It may be nil.
+	LogSpace *LogSpace
 	// CacheBytes is the size of the block cache; 0 means 768 MiB.
 	CacheBytes int64
 	// FileSystem holds Directory; nil means that of the operating system.
@@ -48,6 +50,8 @@ type Config struct {
 	tuning tuning
 	// membership is the stored one at Open.
 	membership Membership
+	// isDirectoryCopy means that at Open, the files were a copy that had never been proved current.
+	isDirectoryCopy bool
 }
 
 // tuning holds the dependencies and limits that only tests change. A zero field is the default.

@@ -66,6 +66,8 @@ type node struct {
 	admission admission
 	// isTrusted is defined in package quorum.
 	isTrusted bool
+	// isDirectoryCopy is that of config until the member is trusted.
+	isDirectoryCopy bool
 	// waitReason says why the member has not joined, or why its latest campaign was blocked.
 	waitReason string
 	// divergenceReason is empty unless the commits of a peer contradict those of this member.
@@ -119,6 +121,7 @@ func newNode(config *Config, supervisor *supervisor, writer *logWriter, state me
 			n.peersByID[id] = &peer{}
 		}
 	}
+	n.isDirectoryCopy = config.isDirectoryCopy
 	n.membership.setValue(config.membership)
 	n.admission.isSoleVoter = config.isSoleVoter()
 	n.slowLeader.roundTripsByPeer = map[uint64]roundTrips{}

@@ -182,13 +182,13 @@ func (n *node) sendMessage(message *raftpb.Message) {
 }
 
 // pinLog keeps the entries that connected followers need, so that one snapshot is enough even if
-// its transfer takes long.
+// its transfer takes long. A follower whose disk hangs is not catching up.
 func (n *node) pinLog() {
 	pinnedIndex := uint64(math.MaxUint64)
 	if n.leadership != nil {
 		firstIndex := n.index.getFirstIndex()
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if follower := n.peersByID[id]; follower == nil || follower.outbox == nil {
+			if follower := n.peersByID[id]; follower == nil || follower.outbox == nil || follower.report.IsStalled {
 				return
 			}
 			if progress.Match+1 >= firstIndex {

@@ -36,6 +36,7 @@ func openRaftLog(logDirectory directory, segmentBytes int) (*raftLog, error) {
 		directory: logDirectory, segmentBytes: segmentBytes,
 		requests: newMailbox[segmentRequest](), prepared: make(chan uint64, 1),
 	}}
+	l.pool.maxFileCount.Store(maxSegmentCount + maxSpareCount)
 	if err := l.recoverSegments(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", logDirectory.path, err), l.close())
 	}
@@ -54,6 +55,7 @@ func (l *raftLog) recoverSegments() error {
 	if l.pool.spareNumbers, err = logDirectory.listNumbers(sparePrefix); err != nil {
 		return err
 	}
+	l.pool.fileCount.Store(int64(len(numbers) + len(l.pool.spareNumbers)))
 	if len(numbers) == 0 && !logDirectory.isReadOnly() {
 		numbers = []uint64{1}
 		if err := l.pool.createSegment(1); err != nil {
@@ -203,11 +205,12 @@ func (l *raftLog) rotateSegment(ctx context.Context) error {
 
 // compactSegments removes the oldest segments whose entries are all at or below flushedIndex. It
 // keeps retainedCount segments, which must be at least 1, and up to maxSegmentCount segments if
-// they hold entries at or above pinnedIndex.
+// they hold entries at or above pinnedIndex. The limit of the pool overrides both.
 func (l *raftLog) compactSegments(flushedIndex, pinnedIndex uint64, retainedCount int) error {
-	for len(l.segments) > retainedCount {
+	maxCount := int(min(maxSegmentCount, max(1, l.pool.maxFileCount.Load())))
+	for len(l.segments) > min(retainedCount, maxCount) {
 		oldest := l.segments[0]
-		if oldest.maxIndex > flushedIndex || oldest.maxIndex >= pinnedIndex && len(l.segments) <= maxSegmentCount {
+		if oldest.maxIndex > flushedIndex || oldest.maxIndex >= pinnedIndex && len(l.segments) <= maxCount {
 			break
 		}
 		l.index.discardSegment(oldest)

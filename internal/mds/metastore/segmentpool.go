@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -30,6 +31,8 @@ type segmentPool struct {
 	directory    directory
 	segmentBytes int
 	spareNumbers []uint64
+	// fileCount is the number of segments and spares. No spare is kept beyond maxFileCount of them.
+	fileCount, maxFileCount atomic.Int64
 	// requests holds at most one request for each existing segment and one for the next.
 	requests *mailbox[segmentRequest]
 	// prepared receives the number of each segment file that is ready.
@@ -77,11 +80,25 @@ func (p *segmentPool) handleRequest(request segmentRequest) error {
 
 func (p *segmentPool) removeSegment(number uint64) error {
 	path := p.directory.getNumberedPath(segmentPrefix, number)
-	if len(p.spareNumbers) >= maxSpareCount || slices.Contains(p.spareNumbers, number) {
-		return p.directory.fileSystem.Remove(path)
+	if len(p.spareNumbers) >= maxSpareCount || slices.Contains(p.spareNumbers, number) || p.isOverLimit() {
+		return errors.Join(p.removeFile(path), p.removeExcessSpares())
 	}
 	p.spareNumbers = append(p.spareNumbers, number)
 	return p.directory.fileSystem.Rename(path, p.directory.getNumberedPath(sparePrefix, number))
+}
+
+func (p *segmentPool) isOverLimit() bool { return p.fileCount.Load() > p.maxFileCount.Load() }
+
+func (p *segmentPool) removeFile(path string) error {
+	defer p.fileCount.Add(-1)
+	return p.directory.fileSystem.Remove(path)
+}
+
+func (p *segmentPool) removeExcessSpares() (err error) {
+	for ; err == nil && len(p.spareNumbers) > 0 && p.isOverLimit(); p.spareNumbers = p.spareNumbers[1:] {
+		err = p.removeFile(p.directory.getNumberedPath(sparePrefix, p.spareNumbers[0]))
+	}
+	return err
 }
 
 func (p *segmentPool) createSegment(number uint64) error {
@@ -95,6 +112,7 @@ func (p *segmentPool) createSegment(number uint64) error {
 	if err != nil {
 		return err
 	}
+	p.fileCount.Add(1)
 	// Page-sized writes keep the page cache from using large folios, which a one-page frame
 	// would dirty as a whole.
 	zeros := make([]byte, frameAlignment)

@@ -91,8 +91,14 @@ func (s *Store) recoverState() (state memberState, err error) {
 	if s.log, err = openRaftLog(root.getChild(logDirectoryName), s.config.tuning.segmentBytes); err != nil {
 		return state, err
 	}
+	if err := s.shrinkLog(); err != nil {
+		return state, err
+	}
 	s.supervisor.startTask(s.log.pool.run)
 	if err := s.bindIdentity(root); err != nil {
+		return state, err
+	}
+	if err := s.config.loadOrigin(); err != nil {
 		return state, err
 	}
 	state = s.log.state

@@ -65,6 +65,9 @@ type BatchHook func(batch *metastore.Batch, file object.FileID)
 
 // Namespace is the file tree for one leadership term. It is safe for concurrent use.
 type Namespace struct {
+	// isSpaceExhausted is the argument of SetSpaceExhausted.
+	isSpaceExhausted atomic.Bool
+
 	// History knows the age of each timestamp.
 	*clockhistory.History
 	// Handles never changes.

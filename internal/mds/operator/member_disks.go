@@ -19,16 +19,22 @@ func (b *Backend) ReportMemberDisk(_ context.Context, report admin.MemberDiskRep
 		b.diskByMember = map[uint64]admin.MemberDisk{}
 	}
 	b.diskByMember[report.MemberID] = report.Disk
+	b.IsMetadataFull.Store(b.lacksMajority(func(disk admin.MemberDisk) bool { return disk.Level == admin.SpaceFull }))
+	b.Namespace.SetSpaceExhausted(b.lacksMajority(func(disk admin.MemberDisk) bool { return disk.IsExhausted }))
+	return nil
+}
+
+// lacksMajority reports whether the members for which isFull is true leave no majority. It needs diskMutex.
+func (b *Backend) lacksMajority(isFull func(admin.MemberDisk) bool) bool {
 	members, fullCount, usableCount := b.Members.GetMembership().Members, 0, 0
 	for _, member := range members {
-		if b.diskByMember[member.ID].Level == admin.SpaceFull {
+		if isFull(b.diskByMember[member.ID]) {
 			fullCount++
 		} else if b.Store.IsReachable(member.ID) {
 			usableCount++
 		}
 	}
-	b.IsMetadataFull.Store(fullCount > 0 && usableCount <= len(members)/2)
-	return nil
+	return fullCount > 0 && usableCount <= len(members)/2
 }
 
 func (b *Backend) addMemberDisks(status *admin.Status) {

@@ -142,6 +142,9 @@ func (b *Backend) RestoreTrash(ctx context.Context, restorations []admin.Restora
 }
 
 func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, err error) {
+	if b.IsMetadataFull.Load() {
+		return false, fmt.Errorf("the disks of the metadata servers are full: %w", syscall.ENOSPC)
+	}
 	directoryPath, name := path.Dir(string(restoration.Target)), path.Base(string(restoration.Target))
 	key := toTrashKey(restoration.TrashKey)
 	var ancestors []namespace.TrashAncestor

@@ -46,6 +46,7 @@ type Election struct {
 	merged           witness.Record
 	recordByID       map[uint64]witness.Record
 	copyIDs          []uint64
+	isLogCopy        bool
 	isTrustedByVoter map[uint64]bool
 }
 
@@ -65,6 +66,9 @@ func (e *Election) RecordAnswer(id uint64, previous witness.Record) {
 
 // RecordCopy notes that the answer of the witness id had witness.Reply.IsCopy. Unlike after a crash, it may have lost entries.
 func (e *Election) RecordCopy(id uint64) { e.copyIDs = append(e.copyIDs, id) }
+
+// RecordLogCopy notes that the log of the candidate is in a copy of its files.
+func (e *Election) RecordLogCopy() { e.isLogCopy = true }
 
 func (e *Election) hasOriginalRecord(id uint64) bool {
 	return e.HasRecord(id) && !slices.Contains(e.copyIDs, id)
@@ -177,5 +181,12 @@ func (e *Election) hasMajority(set Set) bool {
 func (e *Election) hasReadQuorum(set Set, lossByID map[uint64]Loss) bool {
 	// Unlike an erased witness, a dead or damaged one was not counted as holding an entry that it lacks.
 	remaining := set.omitWitnesses(func(id uint64) bool { return !e.HasRecord(id) && (e.HasAnswer(id) || lossByID[id] == DeclaredDead) })
-	return set.IsReadQuorum(e.HasRecord) || remaining.IsReadQuorum(e.HasRecord) || set.hasAllSurvivors(e.HasAnswer, lossByID)
+	isQuorum := func(set Set) bool {
+		if e.isLogCopy {
+			// No crash leaves a copy, so it needs no start beside half of the witnesses, which may have been retired while down.
+			return set.IsMajority(e.hasOriginalRecord)
+		}
+		return set.IsReadQuorum(e.hasOriginalRecord) || set.IsMajority(e.HasRecord)
+	}
+	return isQuorum(set) || isQuorum(remaining) || set.hasAllSurvivors(e.HasAnswer, lossByID)
 }

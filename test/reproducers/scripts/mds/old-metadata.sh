@@ -31,10 +31,11 @@ require_refusal_of_old_metadata() {
   echo "the old metadata was not served"
 }
 
-# Starts mds0 beside data servers that are as old, which is outside the fault model. It must stop once the current data server $1 returns.
+# Starts mds0 beside data servers that are as old. It must serve nothing, and stop once the current data server $1 returns.
 require_stop_after_return() {
   timeout 5 mirrorfs node start --cluster "$cluster_directory" mds0 &>/dev/null
-  timeout 8 mirrorfs stat --cluster "$cluster_directory" /saved
+  local stat_output=$(timeout 8 mirrorfs stat --cluster "$cluster_directory" /saved 2>&1)
+  [[ $stat_output != *"no such file"* ]] || fail "the old metadata was served: $stat_output"
   control_node start "$1"
   local deadline=$((SECONDS + 120))
   until grep -qs "older than the data servers" "$cluster_directory/logs/mds0.log"; do
