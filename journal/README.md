@@ -100,6 +100,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [One set of witnesses](witness-quorums.md)
 - [Two failure domains and an absent member](absent-member.md)
 - [An old host outvotes the current member](divergent-members.md)
+- [Copied and empty members were served](copied-and-empty-members.md)
+- [A dedicated witness was treated differently from a data server](dedicated-witness-probe.md)
 - [Serving a restarted mirror alone](rollback-witness.md)
 - [The MDS records every Linux flush](flush-records.md)
 - [Two members of three, with data servers as witnesses](member-witnesses.md): replaced by the one set of witnesses
@@ -141,6 +143,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Changing the members of a running cluster](membership.md)
 - [A slow leader hands over](slow-leader.md)
 - [Member disks that fill](full-member-disks.md)
+- [Members filled their own disks](members-fill-their-disks.md)
 
 <details><summary>Bugs and smaller decisions</summary>
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,18 +23,33 @@ import (
 
 const witnessIDFormatVersion = 1
 
-// dedicatedWitness implements control.WitnessService for a server without an object store.
+// dedicatedWitness implements control.DedicatedWitnessService for a server without an object store.
 type dedicatedWitness struct {
 	config  Config
 	witness witnessService
 	stop    context.CancelCauseFunc
+	binding *witnessBinding
 }
 
 func (w *dedicatedWitness) Identify() control.Identity {
-	return control.Identity{Name: w.config.Name, FailureDomain: w.config.FailureDomain, ControlAddress: w.config.AdvertisedControlAddress, Store: w.witness.id}
+	return control.Identity{
+		Name: w.config.Name, FailureDomain: w.config.FailureDomain, ControlAddress: w.config.AdvertisedControlAddress,
+		Store: w.witness.id, ClusterID: w.binding.current.Load().ClusterID,
+	}
+}
+
+func (w *dedicatedWitness) ProbeWitness(_ context.Context, probe control.WitnessProbe) (control.Identity, error) {
+	err := w.binding.checkDisk()
+	if err == nil && probe.Store == w.witness.id {
+		err = w.binding.adoptBinding(probe.Binding)
+	}
+	return w.Identify(), err
 }
 
 func (w *dedicatedWitness) MergeWitnessRecord(_ context.Context, request control.WitnessRequest) (witness.Reply, error) {
+	if err := w.binding.checkLineage(request.Record.LineageID); err != nil {
+		return witness.Reply{}, err
+	}
 	return w.witness.mergeRecord(request, w.stop)
 }
 
@@ -56,9 +72,16 @@ func RunWitness(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	binding, err := loadWitnessBinding(config.Directory, config.Logger)
+	if err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	w := &dedicatedWitness{config, witnessService{id, witnessstore.New(vfs.Default, config.Directory, config.Logger)}, stop}
+	w := &dedicatedWitness{config, witnessService{id, witnessstore.New(vfs.Default, config.Directory, config.Logger)}, stop, binding}
+	var diskChecks sync.WaitGroup
+	defer diskChecks.Wait()
+	diskChecks.Go(func() { stop(binding.runDiskChecks(ctx)) })
 	config.Logger.Info("witness started", "name", config.Name, "id", id, "control_address", config.AdvertisedControlAddress)
 	// Only the announcements tell a new leader of a witness that it has not selected.
 	go config.runAnnouncements(ctx, w.Identify)

@@ -147,9 +147,9 @@ func (s *service) run() {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() {
-		// Three members begin a cluster only together. A single one may have lost its disk, which only a data server reveals.
+		// Three members begin a cluster only together. A single one may have lost its disk, which only a data server of another host reveals.
 		if len(s.config.getMembership().Members) == 1 {
-			s.registry.AwaitFirstAdmission(s.ctx)
+			s.registry.AwaitEstablishment(s.ctx)
 		}
 		// Until then no client is answered, and no lease or grace period runs out.
 		if s.registry.AwaitConfirmation(s.ctx); s.ctx.Err() == nil {

@@ -3,7 +3,6 @@ package operator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -76,13 +75,15 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	status.Repair.AtRiskFileCount = census.AtRiskCount + max(0, counts.LastCopies-census.LastCopyCount)
 	status.Repair.IsLowerBound = counts.IsLowerBound || census.IsLowerBound || domainScanCount > 0
 	var membersErr error
-	status.Members, membersErr = b.listMembers(ctx)
+	if status.Members, membersErr = b.listMembers(ctx); membersErr != nil {
+		return status, fmt.Errorf("%w: %w", admin.ErrUnavailable, membersErr) // The store has stopped, as for a change of the members.
+	}
 	b.addMemberDisks(&status)
 	status.CapacityBytes, status.FreeBytes = b.Registry.GetSpace()
 	b.Registry.AwaitWitnessSelection(ctx)
 	b.addWitnesses(&status)
 	status.Health = status.AssessHealth()
-	return status, b.finishCall(ctx, errors.Join(serversErr, membersErr))
+	return status, b.finishCall(ctx, serversErr)
 }
 
 func (b *Backend) addWitnesses(status *admin.Status) {

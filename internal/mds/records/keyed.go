@@ -16,7 +16,7 @@ type Prefix byte
 
 // The records of mirrors and data servers, with their key fields.
 const (
-	PrefixCluster           Prefix = 'g' // no field: the cluster's identity
+	PrefixCluster           Prefix = 'g' // no field: the cluster's identity; 0: the cluster is new
 	PrefixRestore           Prefix = 'b' // no field: the term of the latest restore from a backup
 	PrefixClockHistory      Prefix = 'T' // no field: the periods of the leaders' wall clocks
 	PrefixExports           Prefix = 'E' // no field: the export rules, and the epoch of their latest change

@@ -262,11 +262,6 @@ func (r *Registry) AwaitConfirmation(ctx context.Context) {
 	})
 }
 
-// AwaitFirstAdmission returns once the metadata has ever admitted a data server, or ctx has ended.
-func (r *Registry) AwaitFirstAdmission(ctx context.Context) {
-	r.waitUntil(ctx, func() bool { return len(r.listAdmittedDomains()) > 0 })
-}
-
 func (r *Registry) waitUntil(ctx context.Context, isDone func() bool) {
 	for changed := r.Changed(); !isDone(); changed = r.Changed() {
 		select {

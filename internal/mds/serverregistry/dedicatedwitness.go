@@ -1,6 +1,7 @@
 package serverregistry
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/quorum"
 )
@@ -48,10 +50,22 @@ func (r *Registry) addDedicatedWitness(added quorum.Witness) {
 	view.Name, view.ControlAddress, view.FailureDomain = added.Name, added.Address, r.domains.getSpelling(added.FailureDomain)
 }
 
+func (r *Registry) makeWitnessProbe(store object.StoreID) control.WitnessProbe {
+	probe := control.WitnessProbe{Store: store}
+	if r.isEstablished() {
+		probe.Binding = control.WitnessBinding{
+			ClusterID: r.history.clusterID, LineageID: r.config.Leader.GetWitnessConfig().LineageID, RestoreTerm: r.history.restoreTerm,
+		}
+	}
+	return probe
+}
+
 func (r *Registry) probeDedicatedWitness(index int) {
 	for isRunning := true; isRunning; isRunning = contexttime.Sleep(r.ctx, probeInterval) {
 		probed := r.ListDedicatedWitnesses()[index]
-		identity, err := identifyServer(r.ctx, r.config.TLS, probed.ControlAddress)
+		identity, err := queryServer(r.ctx, r.config.TLS, probed.ControlAddress, func(client *control.Client, ctx context.Context) (control.Identity, error) {
+			return client.ProbeWitness(ctx, r.makeWitnessProbe(probed.Store))
+		})
 		isUp := err == nil && identity.Store == probed.Store
 		r.updateDedicatedWitnesses(func(view *View) {
 			switch {
@@ -64,6 +78,9 @@ func (r *Registry) probeDedicatedWitness(index int) {
 			}
 		})
 		if r.ListDedicatedWitnesses()[index].State != probed.State {
+			if err != nil {
+				r.config.Logger.Warn("dedicated witness is down", "name", probed.Name, "error", err)
+			}
 			r.notifyChange()
 		}
 	}

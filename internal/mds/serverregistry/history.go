@@ -52,6 +52,8 @@ func codeTerm(term *uint64) xdr.Value { return xdr.Func(func(c *xdr.Codec) { xdr
 type history struct {
 	leader    *metastore.Leader
 	clusterID uint64
+	// isNew means that newClusterKey existed at the start of the term.
+	isNew bool
 	// restoreTerm is the term of the latest restore, or zero. The operator has
 	// accepted that the log lacks positions up to that term.
 	restoreTerm uint64
@@ -64,17 +66,22 @@ func beginHistory(ctx context.Context, leader *metastore.Leader) (*history, erro
 	var batch metastore.Batch
 	var cluster clusterRecord
 	clusterKey := records.MakeKey(records.PrefixCluster)
+	isNew, err := records.GetValue(leader, newClusterKey, &cluster)
+	if err != nil {
+		return nil, err
+	}
 	if found, err := records.GetValue(leader, clusterKey, &cluster); err != nil {
 		return nil, err
 	} else if !found {
-		cluster.ClusterID = rand.Uint64() | 1
+		cluster.ClusterID, isNew = rand.Uint64()|1, true
+		records.SetValue(&batch, newClusterKey, &cluster)
 		records.SetValue(&batch, clusterKey, &cluster)
 	}
-	h := &history{leader: leader, clusterID: cluster.ClusterID}
+	h := &history{leader: leader, clusterID: cluster.ClusterID, isNew: isNew}
 	if _, err := records.GetValue(leader, restoreKey, codeTerm(&h.restoreTerm)); err != nil {
 		return nil, err
 	}
-	err := records.ScanValues(leader, records.MakeKey(records.PrefixTerm), func(_ []byte, record *termRecord) {
+	err = records.ScanValues(leader, records.MakeKey(records.PrefixTerm), func(_ []byte, record *termRecord) {
 		h.terms = append(h.terms, *record)
 	})
 	if err != nil {

@@ -53,6 +53,14 @@ func (r *Registry) RunHandoverOffers(offerLeadership func(metastore.HandoverOffe
 		if 2*upCount > len(addresses) && len(upDomains) >= recovery.MinimumMirrorCount && r.AcceptsChanges() {
 			continue
 		}
+		for _, view := range r.ListDedicatedWitnesses() {
+			if !view.IsReplaced && view.Policy != PolicyDead {
+				addresses = append(addresses, view.ControlAddress)
+			}
+			if view.State == recovery.ServerUp {
+				upCount++
+			}
+		}
 		if count := max(upCount, CountReachableServers(r.ctx, r.config.TLS, addresses)); count < len(addresses) && r.ctx.Err() == nil {
 			offerLeadership(metastore.HandoverOffer{Round: round, Addresses: addresses, ReachableCount: count})
 		}

@@ -123,6 +123,7 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 		}
 	}
 	r.tasks.Go(r.runConfirmation)
+	r.tasks.Go(r.finishCreation)
 	r.tasks.Go(r.updateStatistics)
 	r.tasks.Go(r.monitorLinks)
 	r.tasks.Go(r.runTermConfirmations)
@@ -155,15 +156,15 @@ func (r *Registry) findServer(store object.StoreID) *server { return r.servers.L
 
 // Announce registers a new store, or notes that a known one waits for admission.
 func (r *Registry) Announce(identity control.Identity) error {
+	if err := r.checkCluster(identity); err != nil {
+		return err
+	}
 	if identity.IsDedicatedWitness() {
 		r.addDedicatedWitness(quorum.Witness{ID: uint64(identity.Store), Name: identity.Name, Address: identity.ControlAddress, FailureDomain: identity.FailureDomain})
 		return nil
 	}
 	if _, err := netip.ParseAddrPort(identity.NFSAddress); err != nil {
 		return fmt.Errorf("data server %q: NFS address %q is not IP:port: %w", identity.Name, identity.NFSAddress, err)
-	}
-	if err := r.checkCluster(identity); err != nil {
-		return err
 	}
 	r.mutex.Lock()
 	if known := r.findServer(identity.Store); known != nil {

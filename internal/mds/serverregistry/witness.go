@@ -26,6 +26,8 @@ type witnessSurvey struct {
 	stateByID  map[uint64]recovery.ServerState
 	lossByID   map[uint64]quorum.Loss
 	candidates []quorum.Candidate
+	// followsRestore means that the metadata was restored, and has had no witnesses since.
+	followsRestore bool
 }
 
 func (s *witnessSurvey) isUp(id uint64) bool {
@@ -46,11 +48,13 @@ func (r *Registry) GetOnlineWitnesses() quorum.Subset { return r.surveyWitnesses
 
 func (r *Registry) surveyWitnesses() *witnessSurvey {
 	s := &witnessSurvey{config: r.config.Leader.GetWitnessConfig(), stateByID: map[uint64]recovery.ServerState{}, lossByID: map[uint64]quorum.Loss{}}
+	isEstablished := r.isEstablished()
 	for _, view := range append(r.ListViews(), r.ListDedicatedWitnesses()...) {
-		if view.Boot != 0 || view.isDedicatedWitness {
+		if view.Boot != 0 || view.isDedicatedWitness && isEstablished {
 			s.addServer(view)
 		}
 	}
+	s.followsRestore = r.history.restoreTerm != 0 && s.config.Current.IsProvisional()
 	current, absentMemberID := s.config.Current, r.config.Leader.GetAbsentMemberID()
 	if s.selected = quorum.SelectWitnesses(current, s.candidates, absentMemberID); !current.CanRetire(quorum.Set{}, s.mayBeUp, s.lossByID) {
 		s.selected = quorum.KeepWitnesses(current, absentMemberID)
@@ -115,6 +119,9 @@ func (v *View) getCondition() quorum.Condition {
 func (s *witnessSurvey) isChangeDue() bool {
 	if s.selected.Equal(s.config.Current) {
 		return s.config.Next != nil
+	}
+	if s.followsRestore && !s.selected.IsWriteQuorum(s.isUp) {
+		return false // Such a set takes no change, and could not be replaced when another witness announces itself.
 	}
 	hasUntriedServer := slices.ContainsFunc(s.selected.Witnesses, func(member quorum.Witness) bool { return s.mayBeUp(member.ID) && !s.isUp(member.ID) })
 	return !hasUntriedServer && s.config.Current.CanRetire(s.selected, s.isUp, s.lossByID) && s.selected.IsCommitQuorum(s.isUp)

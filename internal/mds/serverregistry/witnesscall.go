@@ -71,6 +71,12 @@ func (c *witnessConnection) getClient(ctx, lifetime context.Context, address str
 
 // identifyServer uses a connection of its own.
 func identifyServer(ctx context.Context, tlsConfig *tls.Config, address string) (control.Identity, error) {
+	return queryServer(ctx, tlsConfig, address, (*control.Client).Identify)
+}
+
+func queryServer(
+	ctx context.Context, tlsConfig *tls.Config, address string, query func(*control.Client, context.Context) (control.Identity, error),
+) (control.Identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, reachabilityTimeout)
 	defer cancel()
 	client, err := control.Dial(ctx, address, tlsConfig)
@@ -78,5 +84,5 @@ func identifyServer(ctx context.Context, tlsConfig *tls.Config, address string) 
 		return control.Identity{}, err
 	}
 	defer client.Close()
-	return client.Identify(ctx)
+	return query(client, ctx)
 }

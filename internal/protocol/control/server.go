@@ -49,6 +49,7 @@ const (
 	procedureEstimateRelease
 	procedureSampleBlocks
 	procedureFindMissingBlocks
+	procedureProbeWitness
 )
 
 const (

@@ -66,8 +66,14 @@ func (c *Client) MergeWitnessRecord(ctx context.Context, request WitnessRequest)
 }
 
 // ServeWitnessConnection is ServeConnection for a dedicated witness.
-func ServeWitnessConnection(ctx context.Context, transport net.Conn, tlsConfig *tls.Config, service WitnessService, markAuthenticated func()) error {
-	return serveCalls(ctx, transport, tlsConfig, func(ctx context.Context, call *rpc.Request) { dispatchWitnessCall(ctx, service, call) }, nil, markAuthenticated)
+func ServeWitnessConnection(ctx context.Context, transport net.Conn, tlsConfig *tls.Config, service DedicatedWitnessService, markAuthenticated func()) error {
+	return serveCalls(ctx, transport, tlsConfig, func(ctx context.Context, call *rpc.Request) {
+		if call.Procedure == procedureProbeWitness {
+			serveCall(ctx, call, service.ProbeWitness)
+		} else {
+			dispatchWitnessCall(ctx, service, call)
+		}
+	}, nil, markAuthenticated)
 }
 
 func dispatchWitnessCall(ctx context.Context, service WitnessService, call *rpc.Request) {

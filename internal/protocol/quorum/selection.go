@@ -44,6 +44,13 @@ func (d domain) countUpTo(worst Condition) int {
 	return len(slices.DeleteFunc(slices.Clone(d), func(candidate Candidate) bool { return candidate.Condition > worst }))
 }
 
+func (d domain) countDraining() int { return d.countUpTo(Draining) - d.countUpTo(Leaving) }
+
+// canAdd reports whether the draining servers, which may all stop at once, stay a minority with candidate.
+func (d domain) canAdd(candidate Candidate) bool {
+	return candidate.Condition != Draining || 2*(d.countDraining()+1) < len(d)+1
+}
+
 func (d domain) getFirst(count int) domain { return d[:min(count, len(d))] }
 
 // isInMaintenance reports whether the operator is about to stop all that runs in the domain.
@@ -99,7 +106,7 @@ func groupByDomain(current Set, candidates []Candidate) (domains []domain) {
 // spreadOverDomains keeps a third domain while it is down, so that its return makes up for the failure of another.
 func spreadOverDomains(domains []domain) (selected domain) {
 	for _, d := range domains {
-		if len(selected) < 3 || len(selected) < maxDomainCount && d[0].Condition < Down {
+		if len(selected) < 3 || len(selected) < maxDomainCount && d[0].Condition < Down && selected.canAdd(d[0]) {
 			selected = append(selected, d[0])
 		}
 	}
@@ -107,7 +114,7 @@ func spreadOverDomains(domains []domain) (selected domain) {
 		return selected
 	}
 	for _, d := range domains {
-		if len(selected) < maxWitnessCount && d.countUpTo(JustFailed) > 1 {
+		if len(selected) < maxWitnessCount && d.countUpTo(JustFailed) > 1 && selected.canAdd(d[1]) {
 			selected = append(selected, d[1])
 		}
 	}
@@ -116,7 +123,7 @@ func spreadOverDomains(domains []domain) (selected domain) {
 
 // balanceTwoDomains keeps a second server as a standby while it is down, because it could not join again after a failure of the first.
 func balanceTwoDomains(first, second domain) (selected domain) {
-	count := max(2, min(maxWitnessCount/2, first.countUpTo(JustFailed), second.countUpTo(JustFailed)))
+	count := max(2, min(maxWitnessCount/2, first.countUpTo(JustFailed)-first.countDraining(), second.countUpTo(JustFailed)-second.countDraining()))
 	for _, d := range []domain{first, second} {
 		for index, candidate := range d.getFirst(count) {
 			candidate.IsStandby = index > 0 && candidate.Condition == Down

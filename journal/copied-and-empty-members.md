@@ -1,0 +1,37 @@
+# Copied and empty members were served
+
+Found by the diagnosis of recorded failures, by the review, and by the independent test of the operator's tools. Each gave `ENOENT` for a saved name.
+
+## Copies
+
+`mds/copied-witness-confirms-old-metadata`, `mds/dead-witness-confirms-copied-metadata`: all members together may start beside half of the
+witnesses, so that two failure domains survive a crash. That half may be a copy, or a witness that was retired while it was down.
+
+No crash leaves a copy, and a file's birth time reveals one. A copied witness no longer counts toward that half. The member's file `origin` holds its own birth time,
+and a copied member needs a majority of original witnesses, or all. `mds/dead-server-confirms-old-metadata` and `mds/old-host-serves-without-other-domain`
+had come to ignore the first answer of the old member, and check it again.
+
+The first attempt never counted a copied witness. `mds/old-host-outvotes-current-member` then waited, although a current member and a majority of the witnesses ran.
+A majority for every start was not built, because two domains would not start after a crash with one down.
+
+Volume snapshots keep birth times. Their disks equal those after a crash at the time of the snapshot, so no rule can refuse them and serve that crash:
+`mds/dead-witness-confirms-reverted-volume` remains.
+
+## Empty members
+
+`mds/reinstalled-first-host-serves-empty-cluster`: an empty single member served once any data server had joined, also the emptied one of its own host.
+`operator/empty-start-overwrites-dedicated-witness`: it selected the dedicated witness, and replaced its record. The current member then stopped as outdated at each start.
+
+New metadata now serves no client and selects no dedicated witness until it has admitted two failure domains. It could not store file content before that either.
+A dedicated witness is also [bound to its cluster](dedicated-witness-probe.md), and stops an empty member as a data server does.
+
+A creation marker from `init` was not built. `init` runs on any one host, and a member also starts from flags alone, so the documented installations would wait.
+A marker in the copied configuration would return with a reinstallation. Without an explicit step, an empty member beside empty servers of two
+domains equals a first installation: `mds/two-reinstalled-hosts-serve-empty-cluster` remains.
+
+The first script also showed that `status` and `wait` could fail with "the members have changed" while the cluster grew. They now try again.
+
+## Cost
+
+A member whose files were moved to another file system needs a majority of the witnesses for its first start. A new cluster with one
+data server host takes no names. The MDS store has a new record. The speed was not measured.
