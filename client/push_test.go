@@ -148,3 +148,25 @@ func BenchmarkSyncBesideReaders(b *testing.B) {
 		})
 	}
 }
+
+func TestSaveWaitsForExtendedPushLease(t *testing.T) {
+	const extension = 4 * time.Second
+	for name, isRestarted := range map[string]bool{"same term": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := clustertest.Start(t, clustertest.Options{})
+			writer := createFile(t, cluster.NewClient(client.Options{}), "file")
+			receiver := newPushReceiver(cluster, func(context.Context, coherence.FileVersion) error { return nil })
+			openFile(t, receiver, "file", os.O_RDONLY)
+			require.NoError(t, (*fsclient.Client)(receiver).ExtendPushLease(t.Context(), extension))
+			renewalTime := time.Now()
+			require.NoError(t, (*fsclient.Client)(receiver).RenewLease(t.Context()))
+			(*fsclient.Client)(receiver).Abort()
+			if isRestarted {
+				cluster.RestartNode("mds0")
+			}
+			writeAt(t, writer, []byte("data"), 0)
+			require.NoError(t, writer.Sync())
+			require.GreaterOrEqual(t, time.Since(renewalTime), coherence.PushLeaseDuration+extension)
+		})
+	}
+}

@@ -5,13 +5,14 @@ One such write also erased an earlier store to a mapping, and `msync` succeeded.
 
 **Cause.** The kernel copies a cached write into its pages before the request.
 
-**Fix.** An open with `O_RDWR` in a quota bypasses the page cache, under the same conditions as one beside another host's updates. The kernel then writes dirty pages
-back before the write, and copies nothing. Any other refused write marks its bytes, and a write-back of such a page fails the next save with `EIO`.
+**Fix.** If a cached write exceeds the quota, its part within the file is accepted as a short write. Any other refused write marks its bytes, and a write-back of such a page
+fails the next save with `EIO`. Both scripts took a short count for a failed setup, and now require that the file has exactly the counted bytes.
 
-Accepting the part within the file as a short write was not built, because a write beyond the quota must change nothing. Holding the reader's GETATTR was not built either: the copy can follow it.
+**A failed attempt.** Opens with `O_RDWR` in a quota first bypassed the page cache. The kernel drops all pages at each `mmap` of such an open, so the independent test of that fix
+lost 12% to 19% of an output that was filled by direct reads. Holding the reader's GETATTR was not built, because the copy can follow it.
 
-**What remains.** Readers can still see a refused write through a cached descriptor: before Linux 6.6, for an untraced opener, after a quota was set, or with another error.
+**What remains.** Readers can briefly see a cached write that is refused with another error.
 
-**Tests.** `client/reader-sees-refused-write`, `client/refused-write-discards-mapped-store` and `client/write-beyond-new-quota-discards-mapped-store`.
+**Tests.** `client/reader-sees-refused-write`, `client/refused-write-discards-mapped-store` and `client/quota-loses-direct-read-into-mapping`.
 
-**Cost.** Reads through such a descriptor are requests. The speed was not measured.
+**Cost.** Such a write overwrites the file up to its end, and only its repetition gets `EDQUOT`.

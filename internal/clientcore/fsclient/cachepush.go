@@ -55,6 +55,13 @@ func (c *Client) RenewLease(ctx context.Context) error {
 	return translateError(c.cache.renewLease(ctx))
 }
 
+// ExtendPushLease makes other clients' changes wait for extension beyond coherence.PushLeaseDuration if this client falls silent.
+func (c *Client) ExtendPushLease(ctx context.Context, extension time.Duration) error {
+	return c.call(ctx, func(compound *nfs4client.Compound) {
+		compound.Add(&nfs4.ExtendPushLeaseArgs{Extension: extension}, nil)
+	})
+}
+
 // CountRecoveries returns the number of lost sessions. The server repeats a push only within one session.
 func (c *Client) CountRecoveries() uint64 { return c.pushes.recoveryCount.Load() }
 

@@ -27,7 +27,6 @@ type File struct {
 	credential       *rpc.Credential
 	owner            string
 	attributesAtOpen Attributes
-	isInQuota        bool
 
 	// cursorLock is held through an outage, so the wait for it must end with a context.
 	cursorLock *semaphore.Weighted
@@ -63,9 +62,6 @@ var errWriteAtInAppendMode = fmt.Errorf("WriteAt on a file opened with O_APPEND:
 
 // Name returns the name that the file was opened with, or "" after OpenHandle.
 func (f *File) Name() string { return f.name }
-
-// IsInQuota reports whether a readable file counted in a directory quota at its open. It requires Options.CachesDirectories.
-func (f *File) IsInQuota() bool { return f.isInQuota }
 
 // Handle returns the file's handle.
 func (f *File) Handle() Handle { return f.state.handle }

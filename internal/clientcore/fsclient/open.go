@@ -165,7 +165,7 @@ func (o *openCall) apply(compound *nfs4client.Compound) {
 	o.file.state, o.file.stateID = s, o.result.StateID
 	if o.result.Flags&nfs4.OpenResultInQuota != 0 {
 		// After a removal, an idle open would keep the file charged and cause EDQUOT.
-		o.file.origin, o.file.isInQuota = openOrigin{}, true
+		o.file.origin = openOrigin{}
 	}
 	if o.result.Flags&nfs4.OpenResultUpdatedRemotely != 0 {
 		o.file.disableReadCaching()

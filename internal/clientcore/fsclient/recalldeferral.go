@@ -20,14 +20,38 @@ func (f *File) SetRecallDeferral(isDeferred bool) {
 	f.state.writes.recallDeferral = recallDeferral{isRequested: isDeferred}
 }
 
+// deferRecallsForUpdate keeps the write grant between the read and the write of UpdateRange. The mutex must not be held.
+func (s *fileState) deferRecallsForUpdate() (end func()) {
+	adjustCount := func(delta int) {
+		s.mutex.Lock()
+		defer s.advanceAndUnlock()
+		s.writes.updateDeferral.count += delta
+	}
+	adjustCount(1)
+	return func() { adjustCount(-1) }
+}
+
+// updateDeferral has one deadline for each grant, so that a series of updates cannot starve a recall.
+type updateDeferral struct {
+	count    int
+	grant    *layout
+	deadline time.Time
+}
+
 // defersRecall belongs to a recall, because its first true result starts maxRecallDeferral.
 func (s *fileState) defersRecall() bool {
-	deferral := &s.writes.recallDeferral
-	if !deferral.isRequested || s.layouts.write == nil || s.layouts.isReleasing {
+	if s.layouts.write == nil || s.layouts.isReleasing {
 		return false
 	}
-	if deferral.deadline.IsZero() {
-		deferral.deadline = time.Now().Add(maxRecallDeferral)
+	isBeforeDeadline := func(deadline *time.Time) bool {
+		if deadline.IsZero() {
+			*deadline = time.Now().Add(maxRecallDeferral)
+		}
+		return time.Now().Before(*deadline)
 	}
-	return time.Now().Before(deferral.deadline)
+	appends, updates := &s.writes.recallDeferral, &s.writes.updateDeferral
+	if updates.grant != s.layouts.write {
+		updates.grant, updates.deadline = s.layouts.write, time.Time{}
+	}
+	return appends.isRequested && isBeforeDeadline(&appends.deadline) || updates.count > 0 && isBeforeDeadline(&updates.deadline)
 }

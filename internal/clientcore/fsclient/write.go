@@ -35,6 +35,7 @@ type writeState struct {
 	// isAppending serializes the appends of this client.
 	isAppending    bool
 	recallDeferral recallDeferral
+	updateDeferral updateDeferral
 	// attributeChangeCount counts this client's changes of attributes in progress, for which writes wait.
 	attributeChangeCount int
 	saveTimer            *time.Timer
@@ -57,6 +58,8 @@ type writeMode struct {
 	requiresEnd bool
 	// remoteChange, unless it is nil, gives ErrChanged if another client may have changed the file since GetRemoteChange returned it.
 	remoteChange *uint64
+	// grant, unless it is nil, gives ErrChanged under any other read-write layout.
+	grant *layout
 }
 
 // write retains data for saving, and returns the offset after the last byte written.
@@ -98,7 +101,7 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 		if mode.requiresEnd && count == 0 && offset != s.getSize() {
 			return offset, 0, ErrNotAtEnd
 		}
-		if mode.remoteChange != nil && (!s.layouts.write.isVersionKnown || s.remoteChange != *mode.remoteChange) {
+		if mode.remoteChange != nil && (!s.layouts.write.isVersionKnown || s.remoteChange != *mode.remoteChange) || mode.grant != nil && mode.grant != s.layouts.write {
 			return offset, count, ErrChanged
 		}
 		remaining := data[count:]

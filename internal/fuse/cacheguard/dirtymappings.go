@@ -20,54 +20,57 @@ func CanInspect(threadID uint32) bool {
 	return err == nil
 }
 
-// mappingState is the largest one among the shared mappings of a file.
-type mappingState int
-
-const (
-	mappingReadOnly mappingState = iota
-	mappingWritable
-	mappingDirty
-)
-
-// findMappingStates takes the device of the mount. It skips the processes that CanInspect excludes.
-func findMappingStates(device uint64) (stateByInode map[uint64]mappingState, err error) {
+// visitMappingProcesses passes the file name, which is maps or smaps, of each process with a mapping on device. It skips those that CanInspect excludes.
+func visitMappingProcesses(device uint64, name string, visit func(mappings string)) error {
 	directories, err := filepath.Glob("/proc/[0-9]*")
 	if err != nil || len(directories) == 0 {
-		return nil, errors.Join(err, fs.ErrNotExist)
+		return errors.Join(err, fs.ErrNotExist)
 	}
-	deviceField := fmt.Sprintf(" %02x:%02x ", unix.Major(device), unix.Minor(device))
-	stateByInode = make(map[uint64]mappingState)
 	for _, directory := range directories {
 		// smaps walks the page tables, so it is read only for a process with such a mapping.
 		mappings, err := os.ReadFile(directory + "/maps")
-		if err == nil && strings.Contains(string(mappings), deviceField) {
-			if mappings, err = os.ReadFile(directory + "/smaps"); err == nil {
-				addMappingStates(stateByInode, string(mappings), deviceField)
+		if err == nil && strings.Contains(string(mappings), formatDeviceField(device)) {
+			if mappings, err = os.ReadFile(filepath.Join(directory, name)); err == nil {
+				visit(string(mappings))
 			}
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.ESRCH) {
-			return nil, err
+			return err
 		}
 	}
-	return stateByInode, nil
+	return nil
 }
 
-// addMappingStates takes the content of a process's smaps.
-func addMappingStates(stateByInode map[uint64]mappingState, mappings, deviceField string) {
-	var inode uint64
-	for line := range strings.Lines(mappings) {
-		name, value, _ := strings.Cut(line, " ")
-		switch {
-		case !strings.HasSuffix(name, ":"):
-			var permissions string
-			var offset uint64
-			if _, err := fmt.Sscanf(value, "%s %x"+deviceField+"%d", &permissions, &offset, &inode); err != nil || !strings.HasSuffix(permissions, "s") {
-				inode = 0
-			} else if strings.Contains(permissions, "w") {
-				stateByInode[inode] = max(stateByInode[inode], mappingWritable)
+func formatDeviceField(device uint64) string {
+	return fmt.Sprintf(" %02x:%02x ", unix.Major(device), unix.Minor(device))
+}
+
+// mapping is a line of maps.
+type mapping struct {
+	length, inode uint64
+	permissions   string
+}
+
+func parseMapping(line string, device uint64) (parsed mapping, isOnDevice bool) {
+	var start, end, offset uint64
+	_, err := fmt.Sscanf(line, "%x-%x %s %x"+formatDeviceField(device)+"%d", &start, &end, &parsed.permissions, &offset, &parsed.inode)
+	parsed.length = end - start
+	return parsed, err == nil
+}
+
+// findDirtyFiles returns the inode numbers on device that have a dirty page in a shared mapping.
+func findDirtyFiles(device uint64) (isDirtyByInode map[uint64]bool, _ error) {
+	isDirtyByInode = make(map[uint64]bool)
+	return isDirtyByInode, visitMappingProcesses(device, "smaps", func(mappings string) {
+		var current mapping
+		var isOnDevice bool
+		for line := range strings.Lines(mappings) {
+			switch name, value, _ := strings.Cut(line, " "); {
+			case !strings.HasSuffix(name, ":"):
+				current, isOnDevice = parseMapping(line, device)
+			case isOnDevice && strings.HasSuffix(current.permissions, "s") && strings.HasSuffix(name, "_Dirty:") && strings.TrimSpace(value) != "0 kB":
+				isDirtyByInode[current.inode] = true
 			}
-		case inode != 0 && (name == "Shared_Dirty:" || name == "Private_Dirty:") && strings.TrimSpace(value) != "0 kB":
-			stateByInode[inode] = mappingDirty
 		}
-	}
+	})
 }

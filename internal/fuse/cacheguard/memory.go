@@ -36,14 +36,9 @@ const (
 	ScopePagesAndSize
 	// ScopeCleanPages is ScopePages if no mapping has a dirty page of the file, and otherwise ScopeFence.
 	ScopeCleanPages
-	// ScopeCleanPagesAndSize is ScopePagesAndSize if the file has no writable shared mapping, and otherwise ScopeCleanPages.
-	ScopeCleanPagesAndSize
 	// ScopeFence only sets the fence.
 	ScopeFence
 )
-
-// MayRaiseSize reports whether a revocation with s can raise the size.
-func (s Scope) MayRaiseSize() bool { return s == ScopePagesAndSize || s == ScopeCleanPagesAndSize }
 
 // slotPhase is the step of a revocation. Only the mount leaves phaseFree, or enters phaseArmed.
 type slotPhase uint8

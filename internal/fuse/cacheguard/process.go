@@ -100,35 +100,32 @@ func (r *revoker) revokeExpired(wasWoken bool) time.Duration {
 
 // resumeRevocations completes those of a guard that was killed, or those whose scope has grown.
 func (r *revoker) resumeRevocations() {
-	findState := r.newMappingSearch()
+	mayBeDirty := r.newDirtyCheck()
 	r.memory.visitSlots(func(s *slot, generation uint64, phase slotPhase) {
 		if phase == phaseRaising {
 			r.raiseSize(s, generation)
 		}
 		if phase >= phaseDropping {
-			r.tasks.Go(func() { r.revokeFile(s, generation, findState) })
+			r.tasks.Go(func() { r.revokeFile(s, generation, mayBeDirty) })
 		}
 	})
 }
 
 func (r *revoker) revokeFiles(includesArmed bool) {
-	findState := r.newMappingSearch()
+	mayBeDirty := r.newDirtyCheck()
 	r.memory.visitSlots(func(s *slot, generation uint64, phase slotPhase) {
 		if (phase == phaseExpired || phase == phaseArmed && includesArmed) && s.changePhase(generation, phase, phaseDropping) {
-			r.tasks.Go(func() { r.revokeFile(s, generation, findState) })
+			r.tasks.Go(func() { r.revokeFile(s, generation, mayBeDirty) })
 		}
 	})
 }
 
-// newMappingSearch returns a function whose calls share one search.
-func (r *revoker) newMappingSearch() (findState func(nodeID uint64) mappingState) {
-	search := sync.OnceValues(func() (map[uint64]mappingState, error) { return findMappingStates(r.memory.device.Load()) })
-	return func(nodeID uint64) mappingState {
-		stateByInode, err := search()
-		if err != nil {
-			return mappingDirty
-		}
-		return stateByInode[nodeID]
+// newDirtyCheck returns a function whose calls share one search.
+func (r *revoker) newDirtyCheck() (mayBeDirty func(nodeID uint64) bool) {
+	search := sync.OnceValues(func() (map[uint64]bool, error) { return findDirtyFiles(r.memory.device.Load()) })
+	return func(nodeID uint64) bool {
+		isDirtyByInode, err := search()
+		return err != nil || isDirtyByInode[nodeID]
 	}
 }
 
@@ -141,18 +138,13 @@ func (r *revoker) getScope(s *slot) Scope {
 
 // revokeFile makes each access to a file send a READ. The raise would expose the zeros after the end of
 // the last page, so it follows the drop of that page, and the fence keeps the mount from filling it again.
-func (r *revoker) revokeFile(s *slot, generation uint64, findState func(nodeID uint64) mappingState) {
+func (r *revoker) revokeFile(s *slot, generation uint64, mayBeDirty func(nodeID uint64) bool) {
 	s.getFence(generation).Store(1)
 	r.memory.revocationCount.Add(1)
 	markRevoked := func() { s.revokedGeneration.Store(max(generation, s.revokedGeneration.Load())) }
-	nodeID, scope, mapping := s.nodeID.Load(), r.getScope(s), mappingReadOnly
-	if scope == ScopeCleanPages || scope == ScopeCleanPagesAndSize {
-		// During the search, the mount can rearm the file, or reuse the slot.
-		if mapping = findState(nodeID); s.loadState().getGeneration() != generation {
-			return
-		}
-	}
-	if scope == ScopeFence || mapping == mappingDirty {
+	nodeID, scope := s.nodeID.Load(), r.getScope(s)
+	// During the search, the mount can rearm the file, or reuse the slot.
+	if scope == ScopeFence || scope == ScopeCleanPages && (mayBeDirty(nodeID) || s.loadState().getGeneration() != generation) {
 		s.keptGeneration.Store(max(generation, s.keptGeneration.Load()))
 		markRevoked()
 		return
@@ -162,8 +154,7 @@ func (r *revoker) revokeFile(s *slot, generation uint64, findState func(nodeID u
 	drops.Go(func() { r.dropPages(nodeID, 0, tailIndex) })
 	r.dropPages(nodeID, tailIndex, tailIndex+1)
 	r.dropPages(nodeID, tailIndex+1, RevokedSize/pageSize)
-	// The reply that lowers the size again drops all pages, also those that a direct read has pinned by then.
-	if mapping == mappingReadOnly && s.changePhase(generation, phaseDropping, phaseRaising) {
+	if s.changePhase(generation, phaseDropping, phaseRaising) {
 		r.raiseSize(s, generation)
 	}
 	drops.Wait()
@@ -172,7 +163,7 @@ func (r *revoker) revokeFile(s *slot, generation uint64, findState func(nodeID u
 
 // raiseSize ends phaseRaising.
 func (r *revoker) raiseSize(s *slot, generation uint64) {
-	if !r.getScope(s).MayRaiseSize() {
+	if r.getScope(s) != ScopePagesAndSize {
 		s.changePhase(generation, phaseRaising, phaseDropping)
 		return
 	}

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"context"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -34,6 +35,11 @@ func (fs *fileSystem) prepareFirstWrite(interrupted <-chan struct{}, header *fus
 	if err := n.awaitAnnouncedTruncates(ctx, preparingHolder, copyingHolder); err != nil {
 		return err
 	}
+	return fs.lowerSizeBeforeWrites(ctx, n)
+}
+
+// lowerSizeBeforeWrites belongs to a request that has lent the inode's lock to a truncateGate, and whose reply has no size.
+func (fs *fileSystem) lowerSizeBeforeWrites(ctx context.Context, n *node) error {
 	if err := fs.lowerSizeForDescriptor(withCallerKind(ctx, holdsInodeLock), n); err != nil {
 		return err
 	}

@@ -79,18 +79,12 @@ func startStallTimer(checkOutage func() bool, handleStall func()) (stop func() b
 // chooseGuardScope requires opensMutex. The size of a file with a writer is not raised, because it is the offset of an append.
 // A drop loses the data of a direct read into a mapping.
 func (n *node) chooseGuardScope() cacheguard.Scope {
-	isMappable := slices.ContainsFunc(n.opens, (*openFile).canDirtyPages)
-	mayAppend := slices.ContainsFunc(n.opens, func(open *openFile) bool {
-		return !open.isReadable || open.isAppender.Load() || open.hasCalledWrite.Load()
-	})
 	switch {
 	case slices.ContainsFunc(n.opens, func(open *openFile) bool { return open.mayHaveHiddenMapping }):
 		return cacheguard.ScopeFence
-	case isMappable && mayAppend:
+	case slices.ContainsFunc(n.opens, (*openFile).canDirtyPages):
 		return cacheguard.ScopeCleanPages
-	case isMappable:
-		return cacheguard.ScopeCleanPagesAndSize
-	case mayAppend:
+	case slices.ContainsFunc(n.opens, func(open *openFile) bool { return open.isWritable }):
 		return cacheguard.ScopePages
 	}
 	return cacheguard.ScopePagesAndSize
@@ -118,13 +112,6 @@ func (fs *fileSystem) updateGuard(n *node) (err error) {
 	}
 	p.guardScope = scope
 	return err
-}
-
-// tryUpdateGuard is updateGuard for a request that must not fail.
-func (fs *fileSystem) tryUpdateGuard(n *node) {
-	if err := fs.updateGuard(n); err != nil {
-		fs.logger.Warn("transfers can miss a change during a cutoff", "file", n.id, "error", err)
-	}
 }
 
 // recordRevocation requires the mutex. The child that lowers the size again must not give the kernel the old one.

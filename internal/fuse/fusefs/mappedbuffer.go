@@ -136,6 +136,7 @@ func (fs *fileSystem) storeInMappedBuffers(ctx context.Context, in *fuse.ReadIn,
 // storeData has the effect of a store through a mapping of n, and of its write-back.
 func (fs *fileSystem) storeData(ctx context.Context, n *node, offset uint64, data []byte) error {
 	for _, open := range slices.DeleteFunc(n.listOpens(), func(open *openFile) bool { return !open.canDirtyPages() }) {
+		fs.restoreCopies(ctx, n, offset, offset+uint64(len(data)))
 		stored, err := open.writeWithinSize(ctx, offset, data)
 		if errors.Is(err, os.ErrClosed) {
 			continue // The mapping belongs to another open.

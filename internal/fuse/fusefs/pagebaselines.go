@@ -3,6 +3,8 @@ package fusefs
 import (
 	"bytes"
 	"container/list"
+	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -13,7 +15,11 @@ import (
 // comparison with the page's baseline, which is its content at its latest fill or write-back.
 
 // maxBaselineBytes bounds the copies of all files. One file gets at most as much as remains free, so at most half.
-const maxBaselineBytes = 512 << 20
+// It can always keep its newest minBaselineBytes.
+const (
+	maxBaselineBytes = 512 << 20
+	minBaselineBytes = 256 << 10
+)
 
 // pageBaselines holds the baselines of a file while an open has O_RDWR. The zero value is empty.
 type pageBaselines struct {
@@ -77,7 +83,7 @@ func (b *pageBaselines) setBaseline(totalBytes *atomic.Int64, offset uint64, pag
 		totalBytes.Add(int64(len(page)))
 	}
 	b.baselineByOffset[offset] = baseline
-	for b.copiedBytes > max(0, maxBaselineBytes-totalBytes.Load()) {
+	for b.copiedBytes > max(minBaselineBytes, maxBaselineBytes-totalBytes.Load()) {
 		b.removeCopy(totalBytes, b.copies.Front())
 	}
 }
@@ -114,6 +120,29 @@ func (fs *fileSystem) recordWriteBack(n *node, start uint64, content []byte) {
 	defer b.mutex.Unlock()
 	for offset := start; offset < start+uint64(len(content)); offset += pageSize {
 		b.setBaseline(&fs.baselineBytes, offset, slicePage(content, start, offset), b.baselineByOffset[offset].remoteChange)
+	}
+}
+
+// restoreCopies precedes a write or truncate of this host that begins or ends at one of offsets. Afterwards the file could no longer replace the evicted copy of that page.
+func (fs *fileSystem) restoreCopies(ctx context.Context, n *node, offsets ...uint64) {
+	b := &n.baselines
+	for _, offset := range offsets {
+		page := byteRange{offset, offset}.expandToPages()
+		baseline, content, hasContent := b.getBaseline(page.start)
+		if page.start == page.end || baseline == (pageBaseline{}) || !n.pages.mayBeFilled(page) {
+			continue
+		}
+		if opens := slices.DeleteFunc(n.listOpens(), func(open *openFile) bool { return !open.canDirtyPages() }); !hasContent && len(opens) > 0 {
+			content = make([]byte, pageSize)
+			count, _ := opens[0].readAvailable(ctx, content, page.start) // After an error, the digest differs.
+			content = content[:count]
+		}
+		b.mutex.Lock()
+		// A copy that still exists becomes the newest one.
+		if current := b.baselineByOffset[page.start]; current.digest == computeDigest(content) {
+			b.setBaseline(&fs.baselineBytes, page.start, content, current.remoteChange)
+		}
+		b.mutex.Unlock()
 	}
 }
 

@@ -11,12 +11,11 @@ import (
 func TestEvictedCopyIsReplacedOnlyByUnchangedPage(t *testing.T) {
 	fs, n := new(fileSystem), new(node)
 	n.readWriterCount.Store(1)
-	// This leaves the file room for one copy.
-	otherFilesBytes := maxBaselineBytes - 2*int64(pageSize)
-	fs.baselineBytes.Store(otherFilesBytes)
-	pages, original := byteRange{0, 2 * pageSize}, bytes.Repeat([]byte{1}, 2*int(pageSize))
+	fs.baselineBytes.Store(maxBaselineBytes)
+	// The copy of the first page is evicted.
+	pages, original := byteRange{0, minBaselineBytes + pageSize}, bytes.Repeat([]byte{1}, minBaselineBytes+int(pageSize))
 	fs.recordFill(n, pages, original, 0)
-	require.Equal(t, otherFilesBytes+int64(pageSize), fs.baselineBytes.Load())
+	require.EqualValues(t, maxBaselineBytes+minBaselineBytes, fs.baselineBytes.Load())
 
 	written, current := writtenPages{0, bytes.Clone(original)}, bytes.Clone(original)
 	written.content[10], written.content[pageSize+10], current[pageSize+20] = 2, 2, 3
@@ -31,5 +30,5 @@ func TestEvictedCopyIsReplacedOnlyByUnchangedPage(t *testing.T) {
 
 	n.readWriterCount.Store(0)
 	fs.updateBaselines(n)
-	require.Equal(t, otherFilesBytes, fs.baselineBytes.Load())
+	require.EqualValues(t, maxBaselineBytes, fs.baselineBytes.Load())
 }

@@ -67,6 +67,8 @@ type pageContents struct {
 	// those that a drop in progress has taken from it.
 	filled       byteRangeSet
 	filledByDrop map[*byteRange]*byteRangeSet
+	// filledBytes is the sum of the lengths of all fills.
+	filledBytes uint64
 	// fills holds the ranges of the fills in progress, and unansweredFills those that have not reached awaitLoweringReplies.
 	fills, unansweredFills []byteRange
 	// endedFills holds the fills whose reply may not have been sent.
@@ -128,6 +130,7 @@ func (p *pageContents) beginFill(requested byteRange, remoteChange uint64) (minS
 	}
 	p.fills, p.unansweredFills = append(p.fills, requested), append(p.unansweredFills, requested)
 	p.filled.addRange(pages)
+	p.filledBytes += pages.end - pages.start
 	p.outdated.removeRange(pages)
 	p.refused.removeRange(pages)
 	p.padding.removeRange(pages)

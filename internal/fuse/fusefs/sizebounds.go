@@ -1,5 +1,7 @@
 package fusefs
 
+import "github.com/marrick-sequencing/mirrorfs/internal/fuse/cacheguard"
+
 // sizeBounds holds what is certain about the kernel's size of a file. The kernel ignores the size in
 // a reply that overlaps another change of the inode, so a reply can only widen the bounds.
 // pageContents.mutex guards it.
@@ -101,7 +103,7 @@ func (n *node) recordReportedSize(size uint64, isOfChild, isSetAttr bool, watchR
 	}
 	p.raiseMaxSize(size)
 	s.minReplied, s.unreported = min(s.minReplied, size), size
-	return mustVoid || p.isRevoked() && p.guardScope.MayRaiseSize()
+	return mustVoid || p.isRevoked() && p.guardScope == cacheguard.ScopePagesAndSize
 }
 
 // raiseMaxSize accompanies anything that gives the kernel a size. It requires the mutex.

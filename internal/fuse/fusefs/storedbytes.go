@@ -11,9 +11,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 )
 
-// maxSeparateWriteCount is the number of stored ranges above which one read and one write replace their separate writes.
-const maxSeparateWriteCount = 16
-
 // writtenPages is the content of a write-back. offset is a multiple of pageSize.
 type writtenPages struct {
 	offset  uint64
@@ -22,6 +19,18 @@ type writtenPages struct {
 
 func (w writtenPages) sliceRange(r byteRange) []byte {
 	return w.content[r.start-w.offset : r.end-w.offset]
+}
+
+// mergeStores copies the stores from written, up to the end of w. It returns the part of w that encloses them.
+func (w writtenPages) mergeStores(written writtenPages, stores []byteRange) (content []byte, offset uint64) {
+	enclosing := byteRange{w.offset, w.offset}
+	for _, stored := range stores {
+		if stored = stored.intersect(newByteRange(w.offset, len(w.content))); stored.start < stored.end {
+			copy(w.sliceRange(stored), written.sliceRange(stored))
+			enclosing = enclosing.extendTo(stored)
+		}
+	}
+	return w.sliceRange(enclosing), enclosing.start
 }
 
 // writeStores writes the bytes in r that differ from their baseline. It writes the others only with the value that the file has. It requires node.writeLock.
@@ -37,21 +46,16 @@ func (f *openFile) writeStores(ctx context.Context, written writtenPages, r byte
 		return err
 	}
 	stores, conflictErr := f.node.baselines.findStores(written, r, nil)
-	if conflictErr != nil || len(stores) > maxSeparateWriteCount {
-		remoteChange = f.file.GetRemoteChange()
-		// The separate writes need no read, so they also replace one that fails.
-		current, err := f.file.ReadForWrite(ctx, pages.start, int(pages.end-pages.start))
-		if err == nil && conflictErr != nil {
-			stores, conflictErr = f.node.baselines.findStores(written, r, current)
-		}
-		if err == nil && r.end <= pages.start+uint64(len(current)) {
-			merged := writtenPages{pages.start, current}
-			for _, stored := range stores {
-				copy(merged.sliceRange(stored), written.sliceRange(stored))
+	if conflictErr != nil || len(stores) > 1 {
+		// A reader could see some of the separate writes, even within one word. So they only replace a failed update.
+		err := f.file.UpdateRange(ctx, pages.start, int(pages.end-pages.start), func(current []byte) ([]byte, uint64) {
+			if conflictErr != nil {
+				stores, conflictErr = f.node.baselines.findStores(written, r, current)
 			}
-			if err := f.file.WriteIfUnchanged(ctx, merged.sliceRange(r), r.start, remoteChange); !errors.Is(err, fsclient.ErrChanged) {
-				return errors.Join(err, conflictErr)
-			}
+			return writtenPages{pages.start, current}.mergeStores(written, stores)
+		})
+		if err == nil {
+			return conflictErr
 		}
 	}
 	for _, stored := range stores {

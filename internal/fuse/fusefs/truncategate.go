@@ -48,7 +48,7 @@ func (fs *fileSystem) updateGate(n *node, change func(*truncateGate)) (ready <-c
 	change(g)
 	switch hasTruncate := g.announcedID > g.endedID; {
 	case hasTruncate && g.loan == nil && n.needsTruncateGate():
-		g.loan, g.ready = n.inodeLock.requestLoan(childHolder, settingHolder, preparingHolder), make(chan struct{})
+		g.loan, g.ready = n.inodeLock.requestLoan(childHolder, settingHolder, preparingHolder, syncingHolder), make(chan struct{})
 		go fs.obtainLoan(n, g.loan, g.ready)
 		go fs.watchSession(n, g.loan)
 	case !hasTruncate && g.loan != nil:

@@ -18,7 +18,7 @@ const (
 	// Keyed covers the records and indexes of mirrors, repairs and data servers, the audit log and the clock history.
 	Keyed = 10
 	// Client covers the records of clients that may reclaim.
-	Client = 5
+	Client = 6
 	// Reclaimable covers the records of locks, share denials and opens.
 	Reclaimable = 3
 	// Replay covers the stored replies of session slots.

@@ -61,7 +61,7 @@ func (c *compound) findAnnouncement(file object.FileID) *announcement {
 
 // announceTruncate precedes a change of the size. endAnnouncements follows it, whatever its result.
 func (c *compound) announceTruncate(ctx context.Context, file object.FileID) error {
-	clients := c.opens.ListOtherPushReceivers(c.client, file)
+	clients := c.listPushReceivers(c.client, file)
 	if len(clients) == 0 || c.findAnnouncement(file) != nil {
 		return nil
 	}

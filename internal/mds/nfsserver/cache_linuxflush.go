@@ -31,7 +31,7 @@ func (c *compound) recordFollowedFile(open *nfs4.OpenArgs) {
 		// Linux can go on writing before it notices a restart.
 		isFollowed = open.Claim == nfs4.ClaimPrevious || c.mayHaveLinuxWriter(file)
 	} else if c.profile.Has(clientstate.FlushesPageCache) && open.ShareAccess&nfs4.ShareAccessWrite != 0 {
-		isFollowed = len(c.opens.ListOtherPushReceivers(c.client, file)) > 0
+		isFollowed = len(c.listPushReceivers(c.client, file)) > 0
 	}
 	if isFollowed {
 		// A new value keeps a concurrent PushLinuxFlushes from removing the file.
@@ -58,7 +58,7 @@ func (s *Server) PushLinuxFlushes(ctx context.Context, mayBeFlushed func(object.
 	defer pushes.Wait()
 	for key, value := range s.followedFiles.Range {
 		file := key.(object.FileID)
-		clients := s.opens.ListOtherPushReceivers(noClient, file)
+		clients := s.listPushReceivers(noClient, file)
 		if len(clients) == 0 || !s.mayHaveLinuxWriter(file) {
 			s.followedFiles.CompareAndDelete(key, value)
 		} else if mayBeFlushed(file) {

@@ -85,7 +85,7 @@ func findChangedRange(arguments nfs4.Args, size uint64) (start, end uint64) {
 
 // hasInheritedPushLease reports whether a mount that this term cannot reach may still rely on the lease of an earlier one.
 func (s *Server) hasInheritedPushLease() bool {
-	return time.Since(s.termStartTime) < coherence.PushLeaseDuration && s.sessions.HasPushReceiverInGrace()
+	return s.sessions.HasInheritedPushLease(time.Since(s.termStartTime))
 }
 
 func (c *compound) mayMissReceiver(file object.FileID) bool {
@@ -119,7 +119,7 @@ func (c *compound) planPush(arguments nfs4.Args) {
 		// This order misses no mount that completes its reclaim in between.
 		c.recordChangeInGrace(file)
 		planned.isAwaited, planned.mayMissReceiver = true, c.mayMissReceiver(file)
-		planned.clients = c.opens.ListOtherPushReceivers(c.client, file)
+		planned.clients = c.listPushReceivers(c.client, file)
 		planned.isResize = isResizeOperation(arguments)
 	}
 	if len(planned.clients) == 0 && !planned.mayMissReceiver {
@@ -204,7 +204,7 @@ func (c *compound) askForConfirmation(confirmation coherence.FileVersion) cachel
 	if c.mayMissReceiver(confirmation.File) || c.reclaimPushCount.Load() > 0 {
 		return cachelease.Undelivered
 	}
-	return c.pusher.PushVersion(c.opens.ListOtherPushReceivers(c.client, confirmation.File), confirmation).AwaitOutcome()
+	return c.pusher.PushVersion(c.listPushReceivers(c.client, confirmation.File), confirmation).AwaitOutcome()
 }
 
 // confirmPushes executes AWAIT_PUSHES.

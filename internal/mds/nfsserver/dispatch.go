@@ -83,6 +83,8 @@ func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
 		return c.renewCache(args), nil
 	case *nfs4.AwaitPushesArgs:
 		return nil, c.confirmPushes(args)
+	case *nfs4.ExtendPushLeaseArgs:
+		return nil, c.extendPushLease(args)
 
 	case *nfs4.ReadArgs:
 		return c.readData(args)

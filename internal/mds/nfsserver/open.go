@@ -340,7 +340,7 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 	if err == nil && isNewReader && o.opens.HasOtherReadWriter(o.client, file) {
 		o.result.Flags |= nfs4.OpenResultUpdatedRemotely
 	}
-	if err == nil && o.request.Access&openstate.ShareRead != 0 && !o.request.IsReclaim && o.watch.isActive && o.namespace.IsInQuota(file) {
+	if err == nil && isNewReader && o.watch.isActive && o.namespace.IsInQuota(file) {
 		o.result.Flags |= nfs4.OpenResultInQuota
 	}
 	return err

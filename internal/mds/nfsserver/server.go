@@ -69,6 +69,8 @@ type Server struct {
 	announcedTruncates announcedTruncates
 	// filesChangedInGrace is the set of recordChangeInGrace. It grows only during the grace period.
 	filesChangedInGrace sync.Map
+	// filesByReleasedReceiver holds a result of CollectPushedFiles for each client of retainPushReceiver.
+	filesByReleasedReceiver sync.Map
 	// reclaimPushCount counts the pushes that reclaims have planned, and that the pusher does not have yet.
 	reclaimPushCount atomic.Int64
 	// followedFiles is explained in recordFollowedFile.
@@ -125,7 +127,7 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.pusher = cachelease.NewPusher(s.sendPushes, s.cacheLeases.GetRenewalTime)
+	s.pusher = cachelease.NewPusher(s.sendPushes, s.getPushLeaseStart)
 	config.Namespace.SetInvalidateFunc(s.cacheLeases.Invalidate)
 	config.Namespace.SetNameRemovalFunc(s.recordNameRemoval)
 	config.Sessions.SetStateKeeper(stateKeeper{s})
@@ -193,6 +195,7 @@ func (k stateKeeper) ReleaseClient(client clientstate.Key) {
 	if k.server.awaitFiles() != nil {
 		return
 	}
+	k.server.retainPushReceiver(client)
 	k.server.undeliveredGrants.takeFiles(client, func(object.FileID) {})
 	k.server.layouts.ReleaseClient(client)
 	k.server.logFailure("release open state", k.server.opens.ReleaseClient(client))

@@ -64,6 +64,8 @@ type client struct {
 	dataPath atomic.Uint32
 	// receivesPushes is that of the durable record.
 	receivesPushes atomic.Bool
+	// pushLeaseExtension is the time.Duration of that record.
+	pushLeaseExtension atomic.Int64
 	// isReclaiming means that the client has sent a reclaim since the last Tick.
 	isReclaiming atomic.Bool
 	// isInGrace mirrors Manager.grace for readers that hold no lock.

@@ -1,6 +1,12 @@
 package session
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
+)
 
 // RecordPushReceiver makes it durable that the client of request receives pushes, so that the next leader honors its lease.
 func (m *Manager) RecordPushReceiver(request *Request) {
@@ -19,4 +25,29 @@ func (m *Manager) RecordPushReceiver(request *Request) {
 // HasPushReceiverInGrace reports whether a client that receives pushes may have opens that it has not reclaimed.
 func (m *Manager) HasPushReceiverInGrace() bool {
 	return m.IsGraceActive() && slices.ContainsFunc(m.inheritedReceivers, func(c *client) bool { return c.isInGrace.Load() })
+}
+
+// HasInheritedPushLease reports whether such a client may still rely on a push lease that it renewed renewalAge ago.
+func (m *Manager) HasInheritedPushLease(renewalAge time.Duration) bool {
+	return m.IsGraceActive() && slices.ContainsFunc(m.inheritedReceivers, func(c *client) bool {
+		return c.isInGrace.Load() && renewalAge < coherence.PushLeaseDuration+time.Duration(c.pushLeaseExtension.Load())
+	})
+}
+
+// SetPushLeaseExtension durably records the time that the client of request adds to coherence.PushLeaseDuration.
+func (m *Manager) SetPushLeaseExtension(request *Request, extension time.Duration) {
+	c := request.session.client
+	m.mutex.Lock()
+	defer m.unlock()
+	if c.pushLeaseExtension.Swap(int64(extension)) != int64(extension) && c.recordedLease != 0 && m.findClient(c.key) == c {
+		m.submitRecord(c)
+	}
+}
+
+// GetPushLeaseExtension returns 0 for an unknown client.
+func (m *Manager) GetPushLeaseExtension(key clientstate.Key) time.Duration {
+	if c := m.findClient(key); c != nil {
+		return time.Duration(c.pushLeaseExtension.Load())
+	}
+	return 0
 }

@@ -43,6 +43,8 @@ type record struct {
 	dataPath   clientstate.DataPath
 	// receivesPushes is set by RecordPushReceiver, and stored only if it is true.
 	receivesPushes bool
+	// pushLeaseExtension is set by SetPushLeaseExtension.
+	pushLeaseExtension time.Duration
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
@@ -62,6 +64,9 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 		xdr.Uint32(c, &r.dataPath)
 	} else if clientstate.SelectProfile(r.owner, "").Has(clientstate.FlushesPageCache) {
 		r.dataPath = clientstate.PathWithdrawn // Every mount used pNFS, and no rule had linux-sync.
+	}
+	if c.FormatVersion >= 6 {
+		xdr.Int64(c, &r.pushLeaseExtension)
 	}
 	if r.receivesPushes || c.IsDecoding() && c.HasMoreFields() {
 		xdr.Bool(c, &r.receivesPushes)
@@ -95,7 +100,7 @@ func (m *Manager) saveAbsentTimes(now time.Time) {
 func (m *Manager) submitRecord(c *client) {
 	records.Set(m.leader, makeRecordKey(c.key), &record{
 		identity: c.identity, leasePeriod: c.recordedLease, host: c.host.As16(), absentTime: c.absentTime, dataPath: c.getDataPath(),
-		receivesPushes: c.receivesPushes.Load(), certificate: c.getCertificate(),
+		receivesPushes: c.receivesPushes.Load(), pushLeaseExtension: time.Duration(c.pushLeaseExtension.Load()), certificate: c.getCertificate(),
 	})
 }
 
@@ -110,6 +115,7 @@ func (m *Manager) loadRecord(key, value []byte) error {
 	c.certificate.Store(uint64(loaded.certificate))
 	c.absentTime = loaded.absentTime
 	c.setDataPath(loaded.dataPath)
+	c.pushLeaseExtension.Store(int64(loaded.pushLeaseExtension))
 	if c.receivesPushes.Store(loaded.receivesPushes); loaded.receivesPushes {
 		m.inheritedReceivers = append(m.inheritedReceivers, c)
 	}

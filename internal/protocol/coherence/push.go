@@ -16,6 +16,8 @@ const (
 	// PushLeaseDuration is how long after its last renewal a client whose callbacks fail still delays the changes of
 	// its open files. By then it must have revoked its kernel's sizes and pages. A new leader relies on the same value.
 	PushLeaseDuration = 5 * time.Second
+	// MaxPushLeaseExtension bounds the time that a client can add to PushLeaseDuration for a long revocation.
+	MaxPushLeaseExtension = 64 * time.Second
 	// MaxPushCount keeps a callback within a backchannel's request size of 4 KiB, and fits a PendingSet.
 	MaxPushCount = 48
 )

@@ -1,6 +1,8 @@
 package nfs4
 
 import (
+	"time"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -91,3 +93,14 @@ func (v *AwaitPushesArgs) CodeXDR(c *xdr.Codec) {
 		v.RepeatsPush, v.IsResize = repeatedPush != noPush, repeatedPush == resizePush
 	}
 }
+
+// ExtendPushLeaseArgs adds Extension to coherence.PushLeaseDuration for the client, until its next such call. It survives a restart.
+type ExtendPushLeaseArgs struct {
+	Extension time.Duration
+}
+
+// Opcode implements Args.
+func (*ExtendPushLeaseArgs) Opcode() Opcode { return OpExtendPushLease }
+
+// CodeXDR implements xdr.Value.
+func (v *ExtendPushLeaseArgs) CodeXDR(c *xdr.Codec) { xdr.Int64(c, &v.Extension) }

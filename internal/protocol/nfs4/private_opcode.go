@@ -1,6 +1,6 @@
 package nfs4
 
-// ProtocolRevision identifies the set of private operations and flags. A release that adds one raises it, and a
+// ProtocolRevision identifies the set of private operations and flags. A release whose clients require a new one raises it, and a
 // client refuses a server with a lower one. The server states it as the seconds of its implementation's date.
 const ProtocolRevision = 1
 
@@ -14,6 +14,8 @@ const (
 	OpCallbackPushVersions Opcode = 0x4d460012
 	// OpAwaitPushes separates the wait for a push from the commit, so that a writer can return its layout meanwhile.
 	OpAwaitPushes Opcode = 0x4d460013
+	// OpExtendPushLease gives a mount time to revoke a large cache.
+	OpExtendPushLease Opcode = 0x4d460014
 	// OpReclaimLayout keeps a layout across a restart. In RFC 8881 a restart ends every layout, so
 	// each open file would need a LAYOUTGET and a new durable grant before its next write.
 	OpReclaimLayout Opcode = 0x4d460020
@@ -32,6 +34,7 @@ var (
 	privateOperationTypeByOpcode = map[Opcode]operationType{
 		OpRenewCache:       {"RENEW_CACHE", newArgs[RenewCacheArgs]},
 		OpAwaitPushes:      {"AWAIT_PUSHES", newArgs[AwaitPushesArgs]},
+		OpExtendPushLease:  {"EXTEND_PUSH_LEASE", newArgs[ExtendPushLeaseArgs]},
 		OpReclaimLayout:    {"RECLAIM_LAYOUT", newArgs[ReclaimLayoutArgs]},
 		OpRenameExclusive:  {"RENAME_EXCLUSIVE", func() Args { return &RenameArgs{IsExclusive: true} }},
 		OpAnnounceAppend:   {"ANNOUNCE_APPEND", newArgs[AnnounceAppendArgs]},
