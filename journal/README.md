@@ -499,6 +499,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Resizes on two hosts gave readers SIGBUS](resize-fails-readers.md)
 - [A direct read missed a store on Linux 6.1](direct-read-misses-own-store.md)
 - [A stalled append overwrote zeros, was torn, or was read at a wrong offset](stalled-appends.md)
+- [The guard needed more than its second](guard-needs-more-time.md)
 - [A shared mapping of an appender gives `ENODEV`](appender-mapping-gives-enodev.md)
 - [The parts of an asynchronous append were reordered](async-append-reordered.md)
 - [A cached extending write deadlocked with a short READ](cached-write-after-truncate-stalls.md)
