@@ -30,7 +30,7 @@ var cacheMutations = []mutation{
 	newCacheProtocolMutation("cache: skip an own invalidation that the reply lacks", staleValueMessage,
 		patch{barrierPath, " && w.sequence <= delivered.Sequence", ""}),
 	newCacheProtocolMutation("cache: forget a released client during its lease", staleValueMessage,
-		patch{leaseTablePath, "now.After(h.leaseExpiry) && ", ""}),
+		patch{leaseTablePath, "now.After(h.leaseExpiry.Add(coherence.PushLeaseDuration)) && ", ""}),
 	newCacheProtocolMutation("cache: accept the acknowledgment of another stream", staleValueMessage,
 		patch{leaseHolderPath, "applied.StreamID != queue.End.StreamID || ", ""}),
 	newCacheProtocolMutation("cache: let a renewal extend a wait", "waits for more than one lease",
