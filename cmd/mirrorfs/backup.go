@@ -165,4 +165,7 @@ func printRestoreResult(output io.Writer, summary restore.Summary, files []resto
 	fmt.Fprintf(output, "Restored the metadata against %s.\nFiles: %d unchanged, %d updated, %d in conflict, %d unavailable, %d lost.\nKept %s.\n",
 		formatCount(summary.ServerCount, "data server"), counts[restore.OutcomeUnchanged], counts[restore.OutcomeUpdated],
 		counts[restore.OutcomeConflict], counts[restore.OutcomeUnavailable], counts[restore.OutcomeLost], formatCount(summary.OrphanCount, "orphan object"))
+	if summary.HasNewerPolicy {
+		fmt.Fprintln(output, "Took the export rules and host certificates from the data servers, because they changed after the backup.")
+	}
 }

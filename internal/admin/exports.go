@@ -66,12 +66,12 @@ func (c *Client) ListExports(ctx context.Context) (rules []ExportRule, err error
 
 // AddExport implements Exports.
 func (c *Client) AddExport(ctx context.Context, rule string) (change ExportChange, err error) {
-	err = c.call(ctx, addExportPath, exportRequest{rule}, &change)
+	err = c.callPolicyChange(ctx, addExportPath, exportRequest{rule}, &change)
 	return change, err
 }
 
 // RemoveExport implements Exports.
 func (c *Client) RemoveExport(ctx context.Context, rule string) (change ExportChange, err error) {
-	err = c.call(ctx, removeExportPath, exportRequest{rule}, &change)
+	err = c.callPolicyChange(ctx, removeExportPath, exportRequest{rule}, &change)
 	return change, err
 }

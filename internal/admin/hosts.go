@@ -24,6 +24,9 @@ const (
 // maxRevocationDuration includes the time that clients get to reconnect with another certificate.
 const maxRevocationDuration = 10 * time.Second
 
+// maxPolicySaveDuration covers two transfers of the rules and certificates to a data server that does not answer.
+const maxPolicySaveDuration = 10 * time.Second
+
 // Hosts is the part of Backend that manages host certificates.
 type Hosts interface {
 	// ListHosts returns all certificates, ordered by name and then by age, the oldest first.
@@ -88,15 +91,21 @@ func (c *Client) ListHosts(ctx context.Context) (certificates []HostCertificate,
 
 // AddHost implements Hosts.
 func (c *Client) AddHost(ctx context.Context, certificate HostCertificate) (added HostCertificate, err error) {
-	err = c.call(ctx, addHostPath, certificate, &added)
+	err = c.callPolicyChange(ctx, addHostPath, certificate, &added)
 	return added, err
 }
 
 // RevokeHost implements Hosts.
 func (c *Client) RevokeHost(ctx context.Context, request RevokeHostRequest) (revocation HostRevocation, err error) {
-	extended := &Client{config: c.config, httpClient: &http.Client{Timeout: attemptTimeout + maxRevocationDuration, Transport: c.httpClient.Transport}}
-	err = extended.call(ctx, revokeHostPath, request, &revocation)
+	err = c.callPolicyChange(ctx, revokeHostPath, request, &revocation)
 	return revocation, err
+}
+
+// callPolicyChange is call for a change of an export rule or a certificate.
+func (c *Client) callPolicyChange(ctx context.Context, path string, request, reply any) error {
+	timeout := attemptTimeout + maxRevocationDuration + maxPolicySaveDuration
+	extended := &Client{config: c.config, httpClient: &http.Client{Timeout: timeout, Transport: c.httpClient.Transport}}
+	return extended.call(ctx, path, request, reply)
 }
 
 // IssueCertificateFile issues a certificate for the host name, registers it, and then publishes it at path.

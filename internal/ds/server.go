@@ -50,6 +50,7 @@ type server struct {
 	admission *admissionGate
 	witness   witnessService
 	position  positionFile
+	policy    policyKeeper
 	signer    *filehandle.Signer
 	authority *hostcert.Authority
 	writes    *writeFilter

@@ -38,7 +38,7 @@ func newOperatorServer(s *service) *operatorServer {
 		Members: operator.MemberChanges{GetMembership: s.config.getMembership, CheckRaftAddress: s.config.CheckRaftAddress, AdviceTime: time.Now()},
 		Store:   s.store, Leader: s.leader, Registry: s.registry, Sessions: s.sessions, Namespace: s.namespace,
 		Files: s.files, Repairs: s.repairs, Layouts: s.layouts, GetLatencies: s.nfs.GetLatencies, Trash: s.trash, Snapshots: s.snapshots,
-		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(), Exports: s.exports, Key: s.config.Key,
+		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(), Exports: s.exports, Policies: s.registry.NewPolicyReplicator(s.exports), Key: s.config.Key,
 		IsMetadataFull: &s.nfs.IsMetadataFull, AuditLog: s.nfs.GetAuditLog(), DiscardClientCaches: s.nfs.DiscardClientCaches,
 		Usage: &accounting.Sampler{Ledger: s.nfs.GetLedger(), TakeServerReports: s.registry.TakeUsageReports},
 	}

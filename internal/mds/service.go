@@ -153,6 +153,7 @@ func (s *service) run() {
 		}
 		// Until then no client is answered, and no lease or grace period runs out.
 		if s.registry.AwaitConfirmation(s.ctx); s.ctx.Err() == nil {
+			s.exports.RevokeFormerRights(s.operator.backend.NewRevoker(), s.awaitFiles)
 			close(s.confirmed)
 			if s.awaitFiles() == nil {
 				tasks.Go(func() { s.exports.RevokeRefusedClients(s.operator.backend.NewRevoker()) })
@@ -175,6 +176,7 @@ func (s *service) run() {
 	tasks.Go(s.layouts.RunQuotaChecks)
 	tasks.Go(func() { s.layouts.RunFlushChecks(s.nfs) })
 	tasks.Go(s.operator.run)
+	tasks.Go(s.operator.backend.Policies.Run)
 	for name, run := range map[string]func(context.Context) error{
 		"quota accounting": s.namespace.RunQuotaAccounting, "trash collection": s.trash.Run,
 		"snapshot collection": s.snapshots.RunCollection, "snapshot scheduling": s.snapshots.RunSchedules,

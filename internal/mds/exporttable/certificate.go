@@ -2,7 +2,6 @@ package exporttable
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -117,11 +116,8 @@ func (t *Table) checkAddition(added Certificate) error {
 
 // commitCertificates stores changed together with batch, and closes the connections that it affects.
 func (t *Table) commitCertificates(batch *metastore.Batch, changed ...Certificate) error {
-	for _, certificate := range changed {
-		records.SetValue(batch, records.MakeKey(records.PrefixHostCertificate, uint64(certificate.Serial)), &certificate)
-	}
-	t.leader.Submit(batch)
-	if err := t.leader.WaitDurable(context.Background()); err != nil {
+	addCertificates(batch, changed)
+	if err := t.commitPolicyChange(batch); err != nil {
 		return err
 	}
 	t.updateVerdicts(func() {
@@ -130,4 +126,10 @@ func (t *Table) commitCertificates(batch *metastore.Batch, changed ...Certificat
 		}
 	})
 	return nil
+}
+
+func addCertificates(batch *metastore.Batch, certificates []Certificate) {
+	for _, certificate := range certificates {
+		records.SetValue(batch, records.MakeKey(records.PrefixHostCertificate, uint64(certificate.Serial)), &certificate)
+	}
 }

@@ -1,14 +1,12 @@
 package exporttable
 
 import (
-	"context"
 	"fmt"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
-	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
@@ -67,10 +65,10 @@ func (t *Table) commitChange(network netip.Prefix, replacement *override, revoke
 	var batch metastore.Batch
 	if replacement == nil {
 		delete(t.overrideByNetwork, network)
-		batch.Delete(makeOverrideKey(network))
+		batch.Delete(makeRuleKey(records.PrefixExportRule, network))
 	} else {
 		t.overrideByNetwork[network] = *replacement
-		records.SetValue(&batch, makeOverrideKey(network), replacement)
+		records.SetValue(&batch, makeRuleKey(records.PrefixExportRule, network), replacement)
 	}
 	oldRules, newRules := t.rules, t.computeRules()
 	change := Change{Before: oldRules.Find(network), After: newRules.Find(network)}
@@ -79,17 +77,12 @@ func (t *Table) commitChange(network netip.Prefix, replacement *override, revoke
 		t.record.changeEpoch = object.Epoch(t.leader.AllocateID())
 	}
 	records.SetValue(&batch, makeExportsKey(), &t.record)
-	t.leader.Submit(&batch)
-	// The operator cannot cancel this wait, because a stored rule must also be applied.
-	if err := t.leader.WaitDurable(context.Background()); err != nil {
+	if err := t.commitPolicyChange(&batch); err != nil {
 		return Change{}, err
 	}
 	// The connections end first, so that no client obtains state or a handle under the old rules after the revocations.
 	t.updateVerdicts(func() { t.setRules(newRules) })
-	change.RevokedClientCount = revoker.RevokeHosts(func(host netip.Addr, certificate hostcert.Serial) bool {
-		effect := Change{Before: oldRules.FindForHost(host), After: newRules.FindForHost(host)}
-		return network.Contains(host.Unmap().WithZone("")) && (effect.removesRight() || effect.addsTLS() && certificate == hostcert.NoCertificate)
-	})
+	change.RevokedClientCount = t.enforceRules(revoker)
 	if change.removesReader() {
 		revoker.ExpireReadHandles()
 	}

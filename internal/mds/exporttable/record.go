@@ -61,8 +61,8 @@ func (o *override) CodeXDR(c *xdr.Codec) {
 	}
 }
 
-// makeOverrideKey is unique, because no rule has an IPv4-mapped network.
-func makeOverrideKey(network netip.Prefix) []byte {
+// makeRuleKey is unique, because no rule has an IPv4-mapped network.
+func makeRuleKey(prefix records.Prefix, network netip.Prefix) []byte {
 	address := network.Addr().As16()
-	return records.MakeKey(records.PrefixExportRule, binary.BigEndian.Uint64(address[:8]), binary.BigEndian.Uint64(address[8:]), uint64(network.Bits()))
+	return records.MakeKey(prefix, binary.BigEndian.Uint64(address[:8]), binary.BigEndian.Uint64(address[8:]), uint64(network.Bits()))
 }

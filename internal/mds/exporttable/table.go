@@ -47,10 +47,12 @@ type Table struct {
 	leader     *metastore.Leader
 	configured export.Rules
 
-	// changeMutex serializes changes, and guards the next two fields.
+	// changeMutex serializes changes, and guards the next three fields.
 	changeMutex       sync.Mutex
 	overrideByNetwork map[netip.Prefix]override
 	record            exportsRecord
+	enforcedRules     export.Rules
+	policyVersion     atomic.Uint64
 
 	// mutex is never held during a wait. A change of rules or certificates needs both mutexes.
 	mutex               sync.RWMutex
@@ -111,6 +113,9 @@ func Load(leader *metastore.Leader, configured export.Rules) (t *Table, changeEp
 		return nil, 0, fmt.Errorf("load the export rules: %w", err)
 	}
 	t.setRules(t.computeRules())
+	if err := errors.Join(t.loadEnforcedRules(), t.loadPolicyVersion()); err != nil {
+		return nil, 0, fmt.Errorf("load the enforced export rules and the policy version: %w", err)
+	}
 	if digest := computeRulesDigest(t.rules); digest != t.record.digest {
 		t.record = exportsRecord{digest: digest, changeEpoch: object.Epoch(leader.AllocateID())}
 		var batch metastore.Batch

@@ -126,3 +126,26 @@ func TestFullTableRefusesOnlyNewNetworks(t *testing.T) {
 		require.NoError(t, client.applyCommand(table, command))
 	}
 }
+
+func TestNextTermRevokesOnlyHostsThatHaveLostARight(t *testing.T) {
+	leader := openLeader(t)
+	for _, step := range []struct {
+		configured string
+		isRevoked  bool
+	}{
+		{"10.0.0.0/8", false},
+		{"10.0.0.0/8 10.2.0.0/16,ro", false},
+		{"10.0.0.0/8,path=/a", true},
+		{"10.0.0.0/8,path=/a", false},
+		{"10.1.0.1,no-root-squash", false},
+		{"10.0.0.0/8", true},
+		{"192.0.2.1", true},
+	} {
+		loadTable(t, leader, strings.Fields(step.configured)...) // This term ends before its revocations.
+		table, _ := loadTable(t, leader, strings.Fields(step.configured)...)
+		table.RevokeFormerRights(Revoker{HasClient: func(ClientFilter) bool { return false }, RevokeHosts: func(matches ClientFilter) int {
+			require.Equal(t, step.isRevoked, matches(netip.MustParseAddr("10.1.0.1"), hostcert.NoCertificate), step.configured)
+			return 0
+		}}, nil)
+	}
+}

@@ -49,6 +49,7 @@ type Backend struct {
 	Layouts          *layout.Manager
 	Usage            *accounting.Sampler
 	Exports          *exporttable.Table
+	Policies         *serverregistry.PolicyReplicator
 	Key              clusterkey.Key
 	Opens            *openstate.Table
 	Trash            *trash.Collector

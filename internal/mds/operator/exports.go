@@ -59,7 +59,18 @@ func (b *Backend) changeExport(ctx context.Context, text string, apply func(expo
 	if change.After != nil {
 		result.Rule = change.After.String()
 	}
-	return result, b.finishChange(ctx, err)
+	return result, b.finishPolicyChange(ctx, err)
+}
+
+// finishPolicyChange is finishChange for a change of a rule or a certificate, which a metadata restore must not undo.
+func (b *Backend) finishPolicyChange(ctx context.Context, err error) error {
+	if err = b.finishChange(ctx, err); err != nil {
+		return err
+	}
+	if err := b.Policies.SavePolicy(ctx); err != nil {
+		return fmt.Errorf("the change is in effect, but a metadata restore would undo it until a data server has saved it: %w", err)
+	}
+	return nil
 }
 
 // NewRevoker returns the revoker of this term's clients and handles.

@@ -22,7 +22,7 @@ func (b *Backend) AddHost(ctx context.Context, certificate admin.HostCertificate
 	if errors.Is(err, exporttable.ErrInvalidCertificate) {
 		err = fmt.Errorf("%w: %w", admin.ErrBadRequest, err)
 	}
-	return b.describeCertificates(added)[0], b.finishChange(ctx, err)
+	return b.describeCertificates(added)[0], b.finishPolicyChange(ctx, err)
 }
 
 // RevokeHost implements admin.Hosts.
@@ -32,7 +32,7 @@ func (b *Backend) RevokeHost(ctx context.Context, request admin.RevokeHostReques
 		err = fmt.Errorf("%w: %w", admin.ErrNotFound, err)
 	}
 	result := admin.HostRevocation{Certificates: b.describeCertificates(revocation.Certificates...), RevokedClientCount: revocation.RevokedClientCount}
-	return result, b.finishChange(ctx, err)
+	return result, b.finishPolicyChange(ctx, err)
 }
 
 func (b *Backend) describeCertificates(certificates ...exporttable.Certificate) []admin.HostCertificate {

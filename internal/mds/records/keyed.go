@@ -21,6 +21,8 @@ const (
 	PrefixClockHistory      Prefix = 'T' // no field: the periods of the leaders' wall clocks
 	PrefixExports           Prefix = 'E' // no field: the export rules, and the epoch of their latest change
 	PrefixExportRule        Prefix = 'X' // both halves of an address, prefix length: an added or removed export rule
+	PrefixEnforcedRule      Prefix = 'R' // as PrefixExportRule: a rule under which the recorded clients hold their state
+	PrefixPolicyVersion     Prefix = 'P' // no field: the version of the added and removed rules and of the certificates
 	PrefixHostCertificate   Prefix = 'C' // serial: an issued host certificate
 	PrefixTerm              Prefix = 'h' // term: the start of a leadership term
 	PrefixServer            Prefix = 'v' // store: a data server

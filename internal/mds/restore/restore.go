@@ -60,6 +60,8 @@ type Summary struct {
 	FileCounts map[Outcome]int `json:"file_counts"`
 	// OrphanCount is the number of objects that were kept and that no file refers to.
 	OrphanCount int `json:"orphan_count"`
+	// HasNewerPolicy means that the data servers had later export rules or host certificates than the backup, which now apply.
+	HasNewerPolicy bool `json:"has_newer_policy"`
 }
 
 // Run restores a backup. It works on a copy in the temporary directory and writes
@@ -145,6 +147,9 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 		}
 	}
 	serverregistry.RecordRestore(leader, term)
+	if walk.summary.HasNewerPolicy, err = restorePolicy(ctx, leader, servers); err != nil {
+		return Summary{}, err
+	}
 	if err := deleteClientRecords(leader); err != nil {
 		return Summary{}, err
 	}

@@ -29,6 +29,9 @@ func (m *Manager) revokeClientByKey(key clientstate.Key, reason string) (found b
 	defer m.unlock()
 	c := m.findClient(key)
 	if c != nil {
+		if m.grace.HasClient(key) {
+			m.keeper.RecordMissedGrace(key, c.owner)
+		}
 		m.expireClientAs(c, 0, reason)
 	}
 	return c != nil

@@ -50,6 +50,8 @@ const (
 	procedureSampleBlocks
 	procedureFindMissingBlocks
 	procedureProbeWitness
+	procedureSavePolicyChunk
+	procedureReadPolicyChunk
 )
 
 const (
@@ -81,6 +83,8 @@ type Service interface {
 	EstimateRelease(context.Context, ReleaseRequest) (object.ReleaseEstimate, error)
 	SampleBlocks(context.Context, SampleRequest) (BlockSamples, error)
 	FindMissingBlocks(context.Context, MissingBlocksRequest) (BlockSamples, error)
+	SavePolicyChunk(PolicyChunk) error
+	ReadPolicyChunk(context.Context, PolicyChunk) (PolicyChunk, error)
 
 	BeginCopy(context.Context, CopyNotice) (object.Status, error)
 	EndCopy(context.Context, CopyNotice) (object.Status, error)
@@ -180,6 +184,13 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		serveCall(ctx, call, service.SampleBlocks)
 	case procedureFindMissingBlocks:
 		serveCall(ctx, call, service.FindMissingBlocks)
+	case procedureSavePolicyChunk:
+		var chunk PolicyChunk
+		if call.Decode(&chunk) {
+			call.Reply(newEnvelope(nil, service.SavePolicyChunk(chunk)))
+		}
+	case procedureReadPolicyChunk:
+		serveCall(ctx, call, service.ReadPolicyChunk)
 	case procedureQueryFlush:
 		serveCall(ctx, call, func(ctx context.Context, query FlushQuery) (flushReply, error) {
 			state, err := service.QueryFlush(ctx, query)
