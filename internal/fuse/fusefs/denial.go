@@ -60,7 +60,7 @@ func (fs *fileSystem) reportKernelDenial(ctx context.Context, header *fuse.InHea
 		return
 	}
 	findDenial := func(credentials *callerContext) denial {
-		return entryCheck{caller: credentials.toACLCaller(), name: name, parent: &parent, file: file}.findDenial(call)
+		return entryCheck{caller: credentials.toACLCaller(), isReadOnlyMount: fs.isReadOnly, name: name, parent: &parent, file: file}.findDenial(call)
 	}
 	if findDenial(cached).errno == 0 {
 		return
