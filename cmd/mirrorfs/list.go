@@ -18,7 +18,11 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 )
 
-const permissionMask = 0o7777
+const (
+	permissionMask = 0o7777
+	// provisionalLookupTimeout is how long a listing waits for the size of a file whose data servers do not answer.
+	provisionalLookupTimeout = 5 * time.Second
+)
 
 // fileTypeByMode has the name of each type, and its letter in ls -l.
 var fileTypeByMode = map[fs.FileMode]struct{ name, letter string }{
@@ -67,6 +71,8 @@ type fileReport struct {
 	LinkTarget string    `json:"link_target,omitempty"`
 	AccessACL  string    `json:"access_acl,omitempty"`
 	DefaultACL string    `json:"default_acl,omitempty"`
+	// IsProvisional means that Size and the times may be outdated.
+	IsProvisional bool `json:"provisional,omitempty"`
 
 	fileMode fs.FileMode
 }
@@ -159,6 +165,7 @@ type listing struct {
 	files                      *client.Client
 	output                     *bufio.Writer
 	entryCount                 int
+	hasLookupTimedOut          bool
 }
 
 func newListCommand(global *globalFlags) *cobra.Command {
@@ -209,8 +216,7 @@ func (l *listing) printPath(ctx context.Context, path string) error {
 		entryPath := strings.TrimSuffix(path, "/") + "/" + entry.Name
 		report, err := newFileReport(ctx, l.files, entryPath, entry.Name, &entry.Attributes)
 		if err == nil && (l.isLong || l.isJSON) && fsclient.IsProvisional(&entry.Attributes) {
-			// Only a lookup waits for the current size and mtime.
-			if report, err = describePath(ctx, l.files, entryPath); errors.Is(err, fs.ErrNotExist) {
+			if err = l.refreshReport(ctx, entryPath, &report); errors.Is(err, fs.ErrNotExist) {
 				continue
 			}
 		}
@@ -232,6 +238,22 @@ func (l *listing) printPath(ctx context.Context, path string) error {
 	return nil
 }
 
+// refreshReport replaces report, which is provisional, because only a lookup waits for the current size and mtime.
+// It marks report instead if that takes too long, so that offline data servers block no listing.
+func (l *listing) refreshReport(ctx context.Context, path string, report *fileReport) error {
+	if report.IsProvisional = true; l.hasLookupTimedOut {
+		return nil
+	}
+	lookupCtx, cancel := context.WithTimeout(ctx, provisionalLookupTimeout)
+	defer cancel()
+	current, err := describePath(lookupCtx, l.files, path)
+	if l.hasLookupTimedOut = err != nil && lookupCtx.Err() != nil; l.hasLookupTimedOut {
+		return ctx.Err()
+	}
+	*report = current
+	return err
+}
+
 func (l *listing) printEntry(report *fileReport, name string) (err error) {
 	switch {
 	case l.isJSON:
@@ -244,8 +266,12 @@ func (l *listing) printEntry(report *fileReport, name string) (err error) {
 		}
 		_, err = fmt.Fprintf(l.output, "\n  %s", encoded)
 	case l.isLong:
-		_, err = fmt.Fprintf(l.output, "%s %3d %5d %5d %12d %s %s\n", report.formatPermissions(), report.LinkCount, report.UID, report.GID,
-			report.Size, report.ModifyTime.Format(time.DateTime), escapeForOutput(report.appendLinkTarget(name)))
+		size, modifyTime := fmt.Sprint(report.Size), report.ModifyTime.Format(time.DateTime)
+		if report.IsProvisional {
+			size, modifyTime = "?", "????-??-?? ??:??:??"
+		}
+		_, err = fmt.Fprintf(l.output, "%s %3d %5d %5d %12s %s %s\n", report.formatPermissions(), report.LinkCount, report.UID, report.GID,
+			size, modifyTime, escapeForOutput(report.appendLinkTarget(name)))
 	default:
 		_, err = fmt.Fprintln(l.output, escapeForOutput(name))
 	}

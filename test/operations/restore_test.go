@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -240,15 +239,16 @@ func TestUnavailableFileIsRepairedWhenSkippedServerReturns(t *testing.T) {
 
 	outcomes := c.restoreMetadata("--skip-server", servers[0], "--skip-server", servers[1], backup)
 	require.Equal(t, map[string]string{"/file": "unavailable"}, outcomes)
-	require.Equal(t, "file\n", c.runCommand("ls", "/"))
-	// The servers return while a listing with sizes waits for them.
-	started := make(chan error, 1)
-	time.AfterFunc(time.Second, func() { started <- c.Start(harness.NewContext(t)) })
-	size := runJSONCommand[[]struct{ Size int }](c, "ls", "/")[0].Size
-	require.NoError(t, <-started)
-	require.Equal(t, len("old and new"), size)
+	type listedFile struct {
+		Size        int
+		Provisional bool
+	}
+	require.Contains(t, c.runCommand("ls", "-l", "/"), " ? ????-??-?? ??:??:?? file\n")
+	require.True(t, runJSONCommand[[]listedFile](c, "ls", "/")[0].Provisional)
+	require.NoError(t, c.Start(harness.NewContext(t)))
 	c.waitForDeletions()
 	c.requireContent("/file", []byte("old and new"))
+	require.Equal(t, []listedFile{{Size: len("old and new")}}, runJSONCommand[[]listedFile](c, "ls", "/"))
 	c.runCommand("verify", "/")
 }
 
