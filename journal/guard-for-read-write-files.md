@@ -14,10 +14,10 @@ At the mount's end it revokes every file fully, because nothing can be saved any
 | The writer waits for the silent mount's whole lease | Not built. The kernel would still be wrong afterwards. |
 | Drop dirty pages too | Not built. Each would block a thread of the guard until the mount returns, and an outage would lose direct reads. |
 | Keep the pages unless every process can be inspected | It never dropped any, because even root could not inspect process 1. Only the opener must be visible now. |
-| Also raise the size while no descriptor has written | Undone. In a plain MDS outage, a first append left the position at 2^62, a first `pwrite` beside a transfer got `EINTR`, and `copy_file_range` within the file copied too much. |
+| Also raise the size while no descriptor has written | Undone. In a plain MDS outage, a first append left the position at 2^62, a first `pwrite` beside a transfer got `EINTR`, and `copy_file_range` within the file copied too much. Lowering the size again also lost direct reads into a new mapping. |
 | Drop the pages, and keep the size (chosen) | `sendfile` still ends at the old size: `client/paused-writer-serves-old-size` is an expected failure. |
 
-**Tests.** `client/paused-writer-serves-old-pages` and `client/killed-mount-serves-old-pages`. `client/first-append-in-outage-gets-revoked-offset` and
+**Tests.** `client/paused-writer-serves-old-pages` and `client/killed-mount-serves-old-pages`. `client/first-append-in-outage-gets-revoked-offset`, `client/outage-loses-direct-read-into-mapping` and
 `client/first-write-in-outage-gives-eintr`, from the independent test of these fixes, show what the raise broke.
 
 **Cost.** Page faults and transfers through `O_RDWR` wait after 4 s without the MDS, as the others do. The search took 51 ms for 700 processes, measured with `cat`.
