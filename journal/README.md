@@ -712,6 +712,14 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A paused gateway delivered a dead job's truncate](paused-gateway-delivers-change.md)
 - [A mirror that is also the forwarder](silent-forwarder.md)
 - [A gateway accepted export options and ignored them](gateway-ignores-export-options.md)
+- [A metadata restore revived removed rules and revoked certificates](metadata-restore-readmits-removed-host.md)
+- [A narrowed export setting let a writer continue](narrowed-export-setting-lets-writer-continue.md)
+- [The audit log omitted denials, or recorded them as successes](audit-omits-denials.md)
+- [Queries of the audit log omitted accesses](audit-query-omits-accesses.md)
+- [Quotas missed unlinked open files](quota-and-unlinked-open-files.md)
+- [A squashed root lost its groups on FUSE](squashed-root-loses-groups-on-fuse.md)
+- [Mode 711 permitted reads](execute-permission-grants-read.md)
+- [A Linux host's root kept its rights after root squash](linux-host-keeps-rights-of-former-rule.md)
 - [A gateway ignored member changes after a restore](gateway-ignores-members-after-restore.md)
 
 </details>

@@ -1,0 +1,20 @@
+# The audit log omitted denials, or recorded them as successes
+
+**Found by.** The independent test of the rights.
+
+**Symptom.** On FUSE, refused calls at the root of a mount, and refused `getxattr`, `setxattr`, `utimensat`, `link`, `readlink`, moves of directories and changes on a read-only
+mount had neither an entry nor a gap. On Linux NFS, a refused read of mode 711 and a refused `exec` were recorded as `ok`, and other refusals not at all.
+
+**Cause.** Both kernels refuse calls without a request. The mount inferred denials only at a LOOKUP, and treated every case that it did not model as permitted. The MDS
+looked only at the search bit of an ACCESS reply.
+
+**Fix.** The default is now a gap. The mount models those calls, and writes one for a call that it does not know, for a name that it cannot place in the call's paths, and
+for a private directory that the caller has reached without a LOOKUP. The MDS writes one when an ACCESS reply withholds a right that Linux checks itself. An OPEN of a
+program by a user who may only read it or only execute it is `unknown`, because Linux sends the same request for both.
+
+**Not possible.** An entry for each refusal of Linux NFS: after one ACCESS, it refuses further calls from its cache. The original script required one for a `setxattr` that
+sends no request, so it now accepts the user's gap, and rejects every `ok` entry of a refused call. A mount likewise gets no request for a refused `fchmod`.
+
+**Tests.** `access/audit-omits-denials-at-mount-root`, `access/audit-omits-refused-path-calls` and `access/linux-denial-is-audited-as-success`.
+
+**Cost.** Up to one gap an hour for each user and host, which is common on Linux NFS. Not measured.
