@@ -24,6 +24,10 @@ A renamed file is linked into a private directory first, and copied if that fail
 **Remaining.** A change that is made during a run, and keeps the size, mtime, mode and owner, is taken for the run's own. A disk that returns with an outdated file is refused
 until that file is removed, because no snapshot has its content any longer.
 
+**Regressions, found by the independent test of this fix.** An unreadable directory kept every state, so each failed run left a snapshot again; a state in which
+the path is unreadable too now goes (`operator/unreadable-directory-accumulates-replica-snapshots`). An I/O error during the comparison still keeps them all. A new mtime within the
+former one's whole second was taken for the destination's rounding (`operator/replicate-keeps-whole-second-mtime`).
+
 **Cost.** A run's time now depends on the size of the tree, and it keeps each directory and linked name in memory. The first run after the upgrade reads both trees.
 
 **Tests.** `TestEverySuccessfulReplicationLeavesAnEqualDestination`, `TestReplicateReadsAReplicaThatThePreviousReleaseHasConfirmed`, and in `operator/`:

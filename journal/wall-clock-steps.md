@@ -32,3 +32,6 @@ series of deletions for the latest. `--since` can miss an entry of the previous 
 
 **Cost.** An outage of the MDS of over a minute or two extends retentions and `find`'s ages by its length. The leader writes one small record each minute. An audit entry grows by 8 bytes, and a
 `--since` from before the upgrade scans the log from its start. The keyed records have a new version. Speed was not measured.
+
+**A regression, found by the independent test of this fix.** A timestamp that no period had issued was extrapolated from the nearest one. After a clock had been a year behind for 3 s,
+`find` missed imported files that were 200 and 300 days old. Only later periods now count (`past-clock-step-hides-old-files-from-find`).

@@ -12,8 +12,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 )
 
-const groupPermissions = 0o070
-
 // Permissions is the mode and the ACLs of a file.
 type Permissions struct {
 	Mode fs.FileMode
@@ -51,23 +49,27 @@ func (c *copier) readCopiedPermissions(source entry) (Permissions, error) {
 	return permissions, err
 }
 
-// protectDirectory precedes the copies into an existing directory. It gives target the owner of source and no
-// more rights than that has, so that the former ones expose no new entry. The final attributes report a failure.
+// protectDirectory precedes the copies into an existing directory. It takes from target the rights that it is
+// about to lose, so that those expose no new entry. The final attributes report a failure.
 func (c *copier) protectDirectory(ctx context.Context, source, target entry) {
-	permissions, err := readPermissions(source)
-	hasOwner := !c.options.IsArchive || hasReplicatedOwnerOf(target, source)
-	if err != nil || hasOwner && hasPermissionsOf(target, source) {
+	final, err := c.readCopiedPermissions(source)
+	if err != nil {
 		return
 	}
-	if !hasOwner {
+	if c.options.IsArchive && !hasReplicatedOwnerOf(target, source) {
 		_ = copyOwner(ctx, source, target.Location)
 	}
-	// The group bits of the mode limit the entries of an ACL, which may name other users than those of source.
-	mode := target.info.Mode()&^(fs.ModePerm&^permissions.dropACLs().Mode) | ownerPermissions
-	if current, err := readPermissions(target); err != nil || current.ACLs != permissions.ACLs && !current.ACLs.IsZero() {
-		mode &^= groupPermissions
+	current, _ := readPermissions(target) // After an error, it has no ACL.
+	restricted := Permissions{Mode: target.info.Mode()&^(fs.ModePerm&^final.Mode) | ownerPermissions}
+	if final.IncludesACLs && current.ACLs != final.ACLs {
+		// No mode can remove the entries of an ACL alone.
+		if restricted = final; final.Mode&ownerPermissions != ownerPermissions {
+			restricted = Permissions{Mode: final.dropACLs().Mode | ownerPermissions, IncludesACLs: true}
+		}
+	} else if restricted.Mode == target.info.Mode() {
+		return
 	}
-	_ = target.FileSystem.SetAttributes(ctx, target.Path, Permissions{Mode: mode}, Times{Modify: target.info.ModTime()})
+	_ = target.FileSystem.SetAttributes(ctx, target.Path, restricted, Times{Modify: target.info.ModTime()})
 }
 
 // hasPermissionsOf reports whether target is known to have the mode and the ACLs of source.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -86,7 +87,9 @@ func (p *ReplicaPlan) inspectTarget(ctx context.Context, node *replicaNode) (err
 	}
 	expectedXattrs, sourceErr := readCopiedXattrs(ctx, node.source)
 	actualXattrs, targetErr := readCopiedXattrs(ctx, node.target)
-	node.hasMetadata = cmp.Or(sourceErr, targetErr) == nil && maps.EqualFunc(expectedXattrs, actualXattrs, bytes.Equal) &&
+	// hasSizeAndTimeOf cannot tell a truncated mtime from a former one that ends in zeros.
+	hasFormerTime := node.change != nil && !node.target.isDirectory() && !node.target.info.ModTime().Equal(node.source.info.ModTime())
+	node.hasMetadata = !hasFormerTime && cmp.Or(sourceErr, targetErr) == nil && maps.EqualFunc(expectedXattrs, actualXattrs, bytes.Equal) &&
 		hasReplicatedOwnerOf(node.target, node.source) && hasPermissionsOf(node.target, node.source)
 	return nil
 }
@@ -148,6 +151,27 @@ func (p *ReplicaPlan) hasContentOf(ctx context.Context, target, source entry) (b
 		p.ReportComparison(len(sourceChunk))
 		return bytes.Equal(sourceChunk, targetChunk)
 	})
+}
+
+// listReadableStates omits the states in which the caller has no right to read filePath.
+func (p *ReplicaPlan) listReadableStates(ctx context.Context, filePath string) (indexes []int) {
+	for index, state := range p.States {
+		earlier, err := statInState(ctx, state, filePath)
+		if earlier.isDirectory() {
+			for _, err = range state.FileSystem.ListDirectory(ctx, earlier.Path) {
+				break
+			}
+		} else if earlier.info != nil && earlier.info.Mode().IsRegular() {
+			var file File
+			if file, err = openKeepingAccessTime(ctx, earlier); err == nil {
+				err = file.Close()
+			}
+		}
+		if !errors.Is(err, fs.ErrPermission) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // statInState returns an entry without info if state has no file at filePath.

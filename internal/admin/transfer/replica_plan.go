@@ -60,6 +60,8 @@ type replicaNode struct {
 	needsUpdate bool
 	// err is the reason why this path, and all below it, cannot be updated.
 	err error
+	// readableStates follows an error of the plan. It has the indexes of the states from which an update may have written this path.
+	readableStates []int
 }
 
 // ReplicaPlan is a Replica whose destination has passed its check.
@@ -83,7 +85,11 @@ func PlanReplica(ctx context.Context, replica Replica) (_ *ReplicaPlan, err erro
 		return nil, fmt.Errorf("the destination %s is not a directory", root.target.Path)
 	}
 	for level := []*replicaNode{root}; len(level) > 0; {
-		if err := applyInParallel(ctx, level, func(node *replicaNode) { node.err = p.inspectNode(ctx, node) }); err != nil {
+		if err := applyInParallel(ctx, level, func(node *replicaNode) {
+			if node.err = p.inspectNode(ctx, node); node.err != nil && node.target.info != nil {
+				node.readableStates = p.listReadableStates(ctx, node.path)
+			}
+		}); err != nil {
 			return nil, err
 		}
 		p.levels = append(p.levels, level)
@@ -210,7 +216,9 @@ func (p *ReplicaPlan) ListNeededStates() []bool {
 		switch {
 		case node.target.info == nil:
 		case node.err != nil:
-			return slices.Repeat([]bool{true}, len(p.States))
+			for _, index := range node.readableStates {
+				isNeeded[index] = true
+			}
 		case node.isOutdated:
 			isNeeded[node.stateIndex] = true
 		case node.hasContent && !node.hasMetadata && node.change != nil:

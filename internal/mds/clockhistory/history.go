@@ -121,7 +121,7 @@ func (h *History) readSnapshot() (time.Time, *snapshot) {
 }
 
 // GetAge returns the time that has elapsed since the clock last showed timestamp, which is in Unix nanoseconds.
-// If it never has, as for the mtime of an imported file, the age is extrapolated from the nearest period, and can be negative.
+// If it never has, as for the mtime of an imported file, the age is extrapolated from the nearest later period. A future timestamp has a negative age.
 func (h *History) GetAge(timestamp int64) time.Duration {
 	now, current := h.readSnapshot()
 	var age, leastDistance, laterDuration time.Duration
@@ -130,7 +130,9 @@ func (h *History) GetAge(timestamp int64) time.Duration {
 		if isLatest {
 			candidate.end = now.UnixNano()
 		}
-		if distance := candidate.getDistance(timestamp); isLatest || distance < leastDistance {
+		distance := candidate.getDistance(timestamp)
+		isLater := timestamp < candidate.start && timestamp < now.UnixNano()
+		if isLatest || distance == 0 || isLater && distance < leastDistance {
 			leastDistance, age = distance, time.Unix(0, candidate.end).Add(laterDuration).Sub(time.Unix(0, timestamp))
 		}
 		if leastDistance == 0 {
