@@ -20,6 +20,11 @@ so they never change. This also covers the snapshots of earlier releases. A rest
 
 If the clones differ, the one on a full server now supplies the content, because that server could not take a copy.
 
+## Wrong guess
+
+Every server failure at first counted as a sign of differing mirrors. An independent review showed that a file which had been closed just before the death of one of two servers was then
+unreadable in a snapshot: `ds/server-outage-blocks-snapshot-read`. That case now has an evidence bit of its own in the stored record, and does not wait.
+
 ## Rejected
 
 Cloning such files in `create`, as the report suggested. A blocked file is not in memory, so each creation would have to read the whole repair queue,
@@ -27,7 +32,7 @@ and one closed file without a second server would fail every snapshot of its tre
 
 ## Remaining assumption
 
-A file that was closed without any evidence, and whose verification an offline server blocks, is read at once. Every mirror has acknowledged each of its writes.
+A file that was closed without any error, and whose verification an offline server blocks, is read at once. Every mirror has acknowledged each of its writes.
 
 ## Cost
 

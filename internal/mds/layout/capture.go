@@ -73,20 +73,43 @@ func (m *Manager) AwaitCapture(file namespace.TypedID) {
 	if capture == nil {
 		return
 	}
+	var err error
 	switch file.Type {
 	case namespace.TypeRegular:
-		if !m.MayChangeWithoutGrant(file.ID) {
-			return
-		}
-		if err := m.PreserveContent(capture.ctx, file.ID); err == nil || errors.Is(err, syscall.ESTALE) {
-			return
-		}
+		err = capture.awaitFile(file.ID)
 	case namespace.TypeDirectory:
-		if isHeld, err := m.Namespace.IsInLatestSnapshot(file.ID); err == nil && !isHeld || errors.Is(err, syscall.ESTALE) {
-			return
-		}
-	default:
-		return
+		err = capture.awaitTree(file.ID)
 	}
-	<-capture.ctx.Done()
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		<-capture.ctx.Done()
+	}
+}
+
+func (c *Capture) awaitFile(file object.FileID) error {
+	if !c.manager.MayChangeWithoutGrant(file) {
+		return nil
+	}
+	return c.manager.PreserveContent(c.ctx, file)
+}
+
+// awaitTree is awaitFile for the files below directory. One that has left it since the snapshot began has had its own wait.
+func (c *Capture) awaitTree(directory object.FileID) error {
+	names := c.manager.Namespace
+	if isHeld, err := names.IsInLatestSnapshot(directory); err != nil || !isHeld {
+		return err
+	}
+	for _, file := range c.manager.Files.ListActiveFiles() {
+		// These checks need no lock of the file's entry, which its clone holds while its data servers hang.
+		isPending, err := names.IsContentShared(file)
+		if err == nil && isPending {
+			isPending, err = names.IsInSubtree(file, directory)
+		}
+		if err == nil && isPending {
+			err = c.awaitFile(file)
+		}
+		if c.ctx.Err() != nil || err != nil && !errors.Is(err, syscall.ESTALE) {
+			return err
+		}
+	}
+	return nil
 }

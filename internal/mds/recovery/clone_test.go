@@ -112,3 +112,18 @@ func TestCloneThatOmitsAnOfflineMirrorWaitsForItInsteadOfRequestingSpace(t *test
 	source.setState(storeB, ServerDead)
 	require.ErrorIs(t, checkRedundancy(), ErrNoSpace)
 }
+
+func TestOnlyAnOutageDuringWritesLeavesTheContentUndecided(t *testing.T) {
+	closed := newFixture(t, 2)
+	closed.writeAndReturn()
+	closed.setState(storeB, ServerDead)
+	require.False(t, closed.MayChangeInRepair())
+	require.NotZero(t, closed.Evidence)
+
+	written := newFixture(t, 2)
+	written.requireGrant(writer)
+	written.appendTo(storeA)
+	written.setState(storeB, ServerDead)
+	written.ReturnIntent(writer)
+	require.True(t, written.MayChangeInRepair())
+}

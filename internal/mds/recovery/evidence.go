@@ -25,12 +25,14 @@ const (
 	EvidenceMirrorCount
 	// EvidenceClone is no failure: the file was cloned while a write had reached only some mirrors.
 	EvidenceClone
+	// EvidenceOutageAfterClose is EvidenceServerFailure for an unverified file whose writer had finished without an error.
+	EvidenceOutageAfterClose
 )
 
 var evidenceNames = [...]string{
 	"error report", "report for a changed mirror set", "missing reclaim", "client lost",
 	"recall timeout", "data server failure", "data loss on a mirror", "mirrors differ",
-	"damaged data", "relocation", "mirror count", "cloned during a write",
+	"damaged data", "relocation", "mirror count", "cloned during a write", "data server failure after close",
 }
 
 func (e Evidence) String() string {
@@ -54,6 +56,15 @@ func (t *mirrorTrust) addEvidence(reason Evidence, store object.StoreID) {
 	t.pauseTime = t.environment.Now()
 	if t.evidenceAge == evidenceBeforeGrant {
 		t.evidenceAge = evidenceAfterGrant
+	}
+}
+
+// addOutageEvidence is addEvidence for the failure of store. The file must have no evidence.
+func (t *mirrorTrust) addOutageEvidence(store object.StoreID) {
+	if t.IsUnverified && !t.HasIntent() && t.InterruptedWriter == 0 {
+		t.addEvidence(EvidenceOutageAfterClose, store)
+	} else {
+		t.addEvidence(EvidenceServerFailure, store)
 	}
 }
 

@@ -117,7 +117,7 @@ func (f *File) replaceUnusableMirrors() error {
 			return ErrMustWait
 		case server.State != ServerUp:
 			if f.Evidence == 0 {
-				f.addEvidence(EvidenceServerFailure, mirror.Store)
+				f.addOutageEvidence(mirror.Store)
 			}
 		case server.IsFull || slices.Contains(f.avoided, mirror.Store) || server.IsSlow && f.hasFasterTarget(mirror):
 			if !f.markLeaving(mirror, f.avoided) && server.IsFull && len(f.avoided) > 0 {

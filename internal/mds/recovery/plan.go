@@ -128,7 +128,7 @@ func (p *repairPlanner) ApplySync(action Action) {
 func (p *repairPlanner) planVerification() Action {
 	if mirror := p.findMirror(func(mirror *Mirror) bool { return p.getServer(mirror).State != ServerUp }); mirror != nil {
 		if p.HasIntent() || p.InterruptedWriter != 0 || p.findMirror((*Mirror).hasTruncate) != nil {
-			p.trust.addEvidence(EvidenceServerFailure, mirror.Store)
+			p.trust.addOutageEvidence(mirror.Store)
 		}
 		return blockOnServer(mirror)
 	}

@@ -81,7 +81,7 @@ func (t *mirrorTrust) ObserveServers() {
 			t.evidenceAge = evidenceOfOutage
 			t.addEvidence(EvidenceServerFailure, mirror.Store)
 		case server.State == ServerDead && t.Evidence == 0:
-			t.addEvidence(EvidenceServerFailure, mirror.Store)
+			t.addOutageEvidence(mirror.Store)
 		case server.IsDraining && t.Evidence == 0:
 			t.addEvidence(EvidenceRelocation, mirror.Store)
 		case server.IsSlow && isGranted && t.placer.hasFasterTarget(mirror):

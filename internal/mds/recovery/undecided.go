@@ -3,14 +3,14 @@ package recovery
 import "time"
 
 // evidenceWithoutFailedWrite has the reasons for a repair that do not suggest a write which reached only some mirrors.
-const evidenceWithoutFailedWrite = EvidenceDamage | EvidenceRelocation | EvidenceMirrorCount | EvidenceClone
+const evidenceWithoutFailedWrite = EvidenceDamage | EvidenceRelocation | EvidenceMirrorCount | EvidenceClone | EvidenceOutageAfterClose | EvidenceDataLoss
 
 // MayChangeInRepair reports whether the mirrors may differ in unsaved writes, so that the
 // bytes that a reader gets can change with the choice of the source until the repair ends.
 func (t *mirrorTrust) MayChangeInRepair() bool {
 	t.ObserveServers()
 	isRepairFinal := t.isDataLost() || t.hasDamagedSource() && !t.hasUnexaminedMirror()
-	return t.IsUnverified && t.Evidence&^evidenceWithoutFailedWrite != 0 && !isRepairFinal
+	return (t.IsUnverified && t.Evidence&^evidenceWithoutFailedWrite != 0 || t.AwaitsCandidate()) && !isRepairFinal
 }
 
 // AwaitsVerification reports whether only a comparison of reachable mirrors is missing before IsVerified is true.
