@@ -14,7 +14,8 @@ A printed reminder enforces nothing, so the original script no longer accepts on
 
 **Remains.** A change is lost if every server that has saved it is skipped, or if no MDS of this release has run since. Nothing that the restore can reach knows of it then.
 
-**Tests.** `access/metadata-restore-readmits-removed-host` and `access/metadata-restore-revives-revoked-certificate`.
+**Tests.** `access/metadata-restore-readmits-removed-host` and `access/metadata-restore-revives-revoked-certificate`. `access/export-options-apply-on-every-path` checks
+`ro`, root squash and `path=` through every interface, after a change, a restart and a restore.
 
 **Cost.** Two control procedures, one DS file and one record. Each change writes the whole policy on each server. It waits 5 s for a server that hangs, and reports an error
 if no server is up, although it is in effect. Not measured.

@@ -11,3 +11,16 @@
 **Test.** `access/new-quota-misses-unlinked-open-file`.
 
 **Cost.** One read for each orphan of the cluster. Not measured.
+
+## A replaced open file
+
+**Symptom.** Renames over files that readers had open raised the usage to 48 MiB under a limit of 10 MiB.
+
+**Cause.** The admission subtracted the replaced file, although that counts until its close.
+
+**Fix.** It subtracts only a closed one. The MDS cannot tell a reader from an open that a mount keeps for reuse, so before `EDQUOT` it invalidates those and waits 4 s
+for the close. An open that arrives between the check and the rename can still exceed the limit by that one file.
+
+**Test.** `access/replacing-open-file-exceeds-quota`, which also replaces a file with such an idle open.
+
+**Cost.** That wait, in a rename that then fails. Not measured otherwise.

@@ -145,3 +145,17 @@ func TestAuditLogRecordsDenialsOfTheKernel(t *testing.T) {
 	require.NoError(t, command.Wait())
 	require.Equal(t, []string{"1001 gap /tree this mount cannot detect all denials of this user in the next hour unknown"}, r.readEntries())
 }
+
+func TestAuditLogMarksDenialsThatTheMountCannotPlace(t *testing.T) {
+	r := &auditReader{mountedCluster: startMultiUserCluster(t)}
+	runProgram(t, "sh", "-ec", `cd "$0"; mkdir -p tree/private/private; : >tree/private/file; chmod 700 tree/private; ln -s tree/private link`, r.getPath(0))
+	r.runCommand("audit", "enable", "/tree")
+	r.readEntries()
+	// One gap covers its user for an hour, so each call has its own.
+	for uid, path := range map[uint32]string{1001: "link/file", 1002: "tree/private/private"} {
+		command := exec.CommandContext(t.Context(), "stat", r.getPath(1, path))
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uid, Gid: uid}}
+		require.Error(t, command.Run())
+		require.Equal(t, []string{fmt.Sprint(uid, " gap /tree/private this mount cannot detect all denials of this user in the next hour unknown")}, r.readEntries())
+	}
+}

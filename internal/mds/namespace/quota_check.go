@@ -118,7 +118,7 @@ func (n *Namespace) checkLinkQuota(file, directory *Inode) error {
 // moveCharge applies the quotas to a rename. A file with one link takes its charge along. Other
 // moves between quotas give EXDEV, which makes mv copy. targetAncestors is nil unless a directory
 // changes its parent.
-func (t *transaction) moveCharge(source, target *resolution, targetAncestors []object.FileID) error {
+func (t *transaction) moveCharge(source, target *resolution, targetAncestors []object.FileID, mode renameMode) error {
 	table, file := &t.namespace.quotas, source.file
 	current, from, to := table.find(file.quota.id), table.find(source.directory.quota.id), table.find(target.directory.quota.id)
 	switch {
@@ -135,7 +135,7 @@ func (t *transaction) moveCharge(source, target *resolution, targetAncestors []o
 	// A partly charged tree is not over its limit by a rename within it.
 	if !to.isScanning() {
 		addition := QuotaAmount{Bytes: file.getChargedSize(), FileCount: 1}
-		if replaced := target.file; replaced != nil && replaced.LinkCount == 1 {
+		if replaced := target.file; replaced != nil && replaced.LinkCount == 1 && mode == replaceClosedFile {
 			addition = QuotaAmount{Bytes: addition.Bytes - min(addition.Bytes, replaced.getChargedSize())}
 		}
 		if err := t.admitFile(to, addition); err != nil {

@@ -29,16 +29,30 @@ var errAncestorsRequired = errors.New("rename requires the ancestors of the targ
 // Rename atomically moves the file at source to target and replaces any file there. It does nothing
 // if both names refer to one file.
 func (n *Namespace) Rename(caller Credentials, source, target Location, hook BatchHook) (RenameResult, error) {
-	return n.moveEntry(caller, source, target, false, hook)
+	return n.moveEntry(caller, source, target, replaceClosedFile, hook)
 }
 
 // RenameExclusive is Rename, but returns EEXIST if target exists, even as a name of the same file.
 func (n *Namespace) RenameExclusive(caller Credentials, source, target Location, hook BatchHook) (RenameResult, error) {
-	return n.moveEntry(caller, source, target, true, hook)
+	return n.moveEntry(caller, source, target, replaceNothing, hook)
 }
 
-func (n *Namespace) moveEntry(caller Credentials, source, target Location, isExclusive bool, hook BatchHook) (RenameResult, error) {
-	result, err := n.tryRename(caller, source, target, isExclusive, nil, nil, hook)
+// RenameOverOpenFile is Rename for a target that is open, and that therefore frees no space in its quota yet.
+func (n *Namespace) RenameOverOpenFile(caller Credentials, source, target Location, hook BatchHook) (RenameResult, error) {
+	return n.moveEntry(caller, source, target, replaceOpenFile, hook)
+}
+
+// renameMode is what a rename may find at its target.
+type renameMode int
+
+const (
+	replaceClosedFile renameMode = iota
+	replaceOpenFile
+	replaceNothing
+)
+
+func (n *Namespace) moveEntry(caller Credentials, source, target Location, mode renameMode, hook BatchHook) (RenameResult, error) {
+	result, err := n.tryRename(caller, source, target, mode, nil, nil, hook)
 	if !errors.Is(err, errAncestorsRequired) {
 		return result, err
 	}
@@ -59,7 +73,7 @@ func (n *Namespace) moveEntry(caller Credentials, source, target Location, isExc
 			formerAncestors = formerAncestors[:lastIndex]
 		}
 	}
-	return n.tryRename(caller, source, target, isExclusive, ancestors, formerAncestors, hook)
+	return n.tryRename(caller, source, target, mode, ancestors, formerAncestors, hook)
 }
 
 // ListAncestors returns directory and all directories above it. The result is exact only under directoryMoveMutex.
@@ -78,7 +92,7 @@ func (n *Namespace) ListAncestors(directory object.FileID) ([]object.FileID, err
 
 // tryRename returns errAncestorsRequired if it needs targetAncestors and that is nil. A moved directory leaves the subtrees of formerAncestors.
 func (n *Namespace) tryRename(
-	caller Credentials, from, to Location, isExclusive bool, targetAncestors, formerAncestors []object.FileID, hook BatchHook,
+	caller Credentials, from, to Location, mode renameMode, targetAncestors, formerAncestors []object.FileID, hook BatchHook,
 ) (result RenameResult, err error) {
 	destination, err := n.findTrashDestination(to)
 	if err != nil {
@@ -93,7 +107,7 @@ func (n *Namespace) tryRename(
 	if source.file == nil {
 		return RenameResult{}, syscall.ENOENT
 	}
-	if isExclusive && target.file != nil {
+	if mode == replaceNothing && target.file != nil {
 		return RenameResult{}, syscall.EEXIST
 	}
 	if source.fileID == target.fileID {
@@ -106,7 +120,7 @@ func (n *Namespace) tryRename(
 	if err := checkRename(caller, &source, &target, targetAncestors); err != nil {
 		return RenameResult{}, err
 	}
-	if err := t.moveCharge(&source, &target, targetAncestors); err != nil {
+	if err := t.moveCharge(&source, &target, targetAncestors, mode); err != nil {
 		return RenameResult{}, err
 	}
 	if source.Directory == target.Directory && source.bucket.nameHash == target.bucket.nameHash {

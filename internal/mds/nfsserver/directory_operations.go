@@ -197,7 +197,7 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 	if change, isLinked := c.linkReplacedFile(source, target); isLinked {
 		return &nfs4.RenameResult{Source: change, Target: change}, nil
 	}
-	rename := c.namespace.Rename
+	rename := c.renameWithinQuota
 	if args.IsExclusive {
 		rename = c.namespace.RenameExclusive
 	}
