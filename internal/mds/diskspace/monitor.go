@@ -57,7 +57,7 @@ func (m measurement) getBaseMargin() uint64 {
 
 // getMargin adds room for compactions, and for what a snapshot retains when all files are deleted. See journal/members-fill-their-disks.md.
 func (m measurement) getMargin() uint64 {
-	return min(m.getBaseMargin()+m.database.LiveBytes*3/2, maxMarginBytes)
+	return min(m.getBaseMargin()+2*m.database.LiveBytes, maxMarginBytes)
 }
 
 func (m measurement) getLowLimit() uint64 {

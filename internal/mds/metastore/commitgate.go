@@ -87,6 +87,9 @@ func (n *node) handleHeartbeatResponse(message *raftpb.Message) {
 // tickLeadership resigns if the leader can commit nothing, because it could then not even answer the operator.
 func (n *node) tickLeadership() {
 	current := n.leadership
+	if n.tickCount%electionTicks == 0 {
+		clear(current.isStoringCommit)
+	}
 	if n.tickCount%witnessRefreshTicks == 0 {
 		current.witnesses.repeatTail()
 	}

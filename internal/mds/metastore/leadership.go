@@ -31,6 +31,8 @@ type leadership struct {
 	witnesses *witnessWriter
 	// limitIndex is the highest index whose commit the gate has permitted.
 	limitIndex uint64
+	// isStoringCommit has the members that have not answered a storeCommitMessageType.
+	isStoringCommit map[uint64]bool
 	// heldTicks is the time for which an outage of the witnesses has kept it below the index of a majority.
 	heldTicks int
 	// proposedIndex is the last entry of the term; initially the empty entry that raft appends.
@@ -113,6 +115,9 @@ func (n *node) beginLeadership() {
 	}
 	tail.Entries = append(tail.Entries, witness.Entry{Term: current.term})
 	current.witnesses = startWitnessWriter(n, n.wonConfig, tail)
+	if current.isStoringCommit = map[uint64]bool{}; len(current.gate) == 1 {
+		current.witnesses.setRetainedIndex(math.MaxUint64)
+	}
 	n.leadership = current
 	n.compareAllCommits()
 }
@@ -147,6 +152,7 @@ func (n *node) advanceLeadership() {
 	if n.promoteLearners(); n.supervisor.ctx.Err() != nil {
 		return
 	}
+	n.advanceRetention()
 	queue := current.leader.queue
 	if queue.confirmations != nil && current.confirmation == nil {
 		if current.confirmation = queue.confirmations.startRound(); current.confirmation != nil {

@@ -362,6 +362,8 @@ func (n *node) stepMessage(message *raftpb.Message) {
 		n.handleHeartbeatResponse(message)
 	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject():
 		n.holdVote(message)
+	case message.GetType() == storedCommitMessageType:
+		n.handleStoredCommit(message)
 	case message.GetType() == pingMessageType:
 		n.handlePing(message)
 	case message.GetType() == raftpb.MsgTransferLeader:

@@ -105,7 +105,12 @@ func (n *node) onMessage(incarnation uint64, message *raftpb.Message) {
 		}
 		if message.GetType() == summaryMessageType {
 			n.handleCommitSummary(incarnation, message)
-		} else if n.acceptsMessage(incarnation, message) {
+		} else if !n.acceptsMessage(incarnation, message) {
+			return
+		} else if message.GetType() == storeCommitMessageType {
+			n.advanceRaft()
+			n.storeCommit(message)
+		} else {
 			n.stepMessage(message)
 		}
 	})
@@ -156,7 +161,7 @@ func (n *node) acceptsMessage(incarnation uint64, message *raftpb.Message) bool 
 	case raftpb.MsgSnap:
 		return n.receivedSnapshot != nil
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow,
-		raftpb.MsgTransferLeader, pingMessageType:
+		raftpb.MsgTransferLeader, pingMessageType, storeCommitMessageType, storedCommitMessageType:
 		return true
 	default:
 		return false

@@ -48,7 +48,7 @@ type witnessWriter struct {
 	term     uint64
 	ctx      context.Context
 	endCalls context.CancelFunc
-	// config and witnessedIndex, which a write quorum holds, change under mutex.
+	// config and witnessedIndex, which a write quorum holds and the members retain, change under mutex.
 	config         atomic.Pointer[quorum.Config]
 	witnessedIndex atomic.Uint64
 	// committedIndex is the result of Leader.GetCommittedIndex.
@@ -60,6 +60,8 @@ type witnessWriter struct {
 	progress quorum.WitnessProgress
 	waiters  []witnessWaiter
 	isOutage bool
+	// retainedIndex is the highest result of quorum.CommitGate.GetRetainedIndex.
+	retainedIndex uint64
 }
 
 func startWitnessWriter(n *node, config quorum.Config, tail witness.Tail) *witnessWriter {
@@ -82,7 +84,7 @@ func (w *witnessWriter) applyChange(change func()) {
 	for _, target := range set.Witnesses {
 		w.startCallIfDue(target, tail)
 	}
-	if index := w.progress.GetIndex(set.IsWriteQuorum, w.tail.GetLast().Index); index > w.witnessedIndex.Load() {
+	if index := min(w.retainedIndex, w.progress.GetIndex(set.IsWriteQuorum, w.tail.GetLast().Index)); index > w.witnessedIndex.Load() {
 		w.witnessedIndex.Store(index)
 		w.finishWaiters(nil, func(waiter witnessWaiter) bool { return waiter.index <= index })
 	}
@@ -93,6 +95,22 @@ func (w *witnessWriter) applyChange(change func()) {
 
 func (w *witnessWriter) setConfig(config quorum.Config) {
 	w.applyChange(func() { w.config.Store(&config) })
+}
+
+// setRetainedIndex returns the lowest index above it that a waiter needs, or 0.
+func (w *witnessWriter) setRetainedIndex(index uint64) (awaitedIndex uint64) {
+	w.mutex.Lock()
+	hasAdvanced := index > w.retainedIndex
+	for _, waiter := range w.waiters {
+		if waiter.index > max(index, w.retainedIndex) && (awaitedIndex == 0 || waiter.index < awaitedIndex) {
+			awaitedIndex = waiter.index
+		}
+	}
+	w.mutex.Unlock()
+	if hasAdvanced {
+		w.applyChange(func() { w.retainedIndex = index })
+	}
+	return awaitedIndex
 }
 
 func (w *witnessWriter) appendEntry(data []byte) {
@@ -212,12 +230,14 @@ func (w *witnessWriter) addWaiter(waiter witnessWaiter) (isAdded bool, result er
 	case w.isOutage && waiter.endsInOutage:
 		return false, ErrWitnessOutage
 	}
-	w.waiters = append(w.waiters, waiter)
+	if w.waiters = append(w.waiters, waiter); waiter.index > w.retainedIndex {
+		sendSignal(w.node.wakeup)
+	}
 	return true, nil
 }
 
 // RunAfterWitnessed calls run once, possibly before it returns: with nil when a write quorum of the witnesses
-// holds all that is committed, or with ErrNotLeader. If endsInOutage is set, it also ends with
+// holds all that is committed and the members retain it, or with ErrNotLeader. If endsInOutage is set, it also ends with
 // ErrWitnessOutage. Several callbacks share a goroutine, so run must not wait for another one.
 func (l *Leader) RunAfterWitnessed(endsInOutage bool, run func(error)) {
 	index := l.GetCommittedIndex()

@@ -23,8 +23,10 @@ func (p WitnessProgress) GetIndex(isQuorum func(Subset) bool, maxIndex uint64) (
 type MemberProgress struct {
 	ID           uint64
 	DurableIndex uint64
-	IsTrusted    bool
-	hasRestarted bool
+	// StoredCommitIndex is a commit index that the member has stored, and so applies at its next start.
+	StoredCommitIndex uint64
+	IsTrusted         bool
+	hasRestarted      bool
 }
 
 // CommitGate holds the progress of one or three members in a term, and decides how far the leader may commit.
@@ -87,4 +89,18 @@ func (g CommitGate) GetCommitIndex(set Set, witnesses WitnessProgress) uint64 {
 		}, pairIndex))
 	}
 	return commitIndex
+}
+
+// GetRetainedIndex returns the highest committed index that no member discards in silence after a rollback of one other.
+//
+// Two members with old logs can elect a leader. The third then takes its further entries for
+// proposals that have failed, unless it has stored their commit. No two are old if all hold an entry.
+func (g CommitGate) GetRetainedIndex() uint64 {
+	retainedIndex, _ := g.getCommonProgress(0)
+	for index, first := range g {
+		for _, second := range g[:index] {
+			retainedIndex = max(retainedIndex, min(first.StoredCommitIndex, second.StoredCommitIndex))
+		}
+	}
+	return retainedIndex
 }
