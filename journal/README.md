@@ -100,6 +100,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [One set of witnesses](witness-quorums.md)
 - [Two failure domains and an absent member](absent-member.md)
 - [An old host outvotes the current member](divergent-members.md)
+- [A returning member discarded an acknowledged change](stored-commit-index.md)
 - [Copied and empty members were served](copied-and-empty-members.md)
 - [A dedicated witness was treated differently from a data server](dedicated-witness-probe.md)
 - [Serving a restarted mirror alone](rollback-witness.md)

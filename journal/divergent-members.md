@@ -36,6 +36,7 @@ Two kinds of evidence stay unused.
   never committed, as after any crash of a leader, and its return discards them. A backup before its start has them.
   Three remedies were judged by reading, and none was built. Storing the commit before each reply doubles the syncs. A copy of the member before each such discard
   pins a whole database after an ordinary crash of a leader, and the entries alone are useless without it. A wait for all witnesses lets one lost host keep a member from returning.
+  A variant of the first was [built later](stored-commit-index.md).
 
 ## Tests
 
