@@ -103,14 +103,14 @@ func (n *node) onMessage(incarnation uint64, message *raftpb.Message) {
 		if message.GetFrom() == n.leaderID.getValue() {
 			n.leaderProbe.silentTicks = 0
 		}
-		if message.GetType() == summaryMessageType {
+		switch {
+		case message.GetType() == summaryMessageType:
 			n.handleCommitSummary(incarnation, message)
-		} else if !n.acceptsMessage(incarnation, message) {
-			return
-		} else if message.GetType() == storeCommitMessageType {
+		case !n.acceptsMessage(incarnation, message):
+		case message.GetType() == storeCommitMessageType:
 			n.advanceRaft()
 			n.storeCommit(message)
-		} else {
+		default:
 			n.stepMessage(message)
 		}
 	})
