@@ -38,6 +38,14 @@ func (c *compound) checkChangeByName(arguments nfs4.Args) error {
 	return nil
 }
 
+// recordStaleHandle returns err, the result of a PUTFH.
+func (c *compound) recordStaleHandle(err error) error {
+	if err != nil && c.profile.Has(clientstate.CachesNames) && nfs4.ToStatus(err) == nfs4.ErrStale {
+		c.nameHistory.RecordStaleHandle(time.Now(), c.client)
+	}
+	return err
+}
+
 // refuseAttributeChange exempts a file of which the host may have a descriptor. A call on that sends the same
 // request, and is not repeated. Only a truncate tells the two apart, by its stateid.
 func (c *compound) refuseAttributeChange(isTruncateByName bool) bool {

@@ -47,9 +47,12 @@ func (c *compound) lookUpName(directory object.FileID, name string) (namespace.I
 	c.recordObservation(location)
 	for awaited := (*sillyrename.Rename)(nil); ; {
 		inode, err := c.view.Lookup(c.credentials, directory, name)
-		if err == nil && c.isCachedByLinux(&inode) {
+		switch {
+		case err == nil && c.isCachedByLinux(&inode):
 			c.nameHistory.RecordLookup(c.startTime, c.client, inode.ID)
-		} else if err != nil && c.profile.Has(clientstate.CachesNames) {
+		case err == nil && inode.NameRemovalCount > 0 && c.profile.Has(clientstate.CachesNames):
+			c.nameHistory.RecordDirectoryLookup(c.startTime, c.client, inode.ID)
+		case err != nil && c.profile.Has(clientstate.CachesNames):
 			c.nameHistory.TakePrecedingRefusal(c.client)
 		}
 		if !errors.Is(err, syscall.ENOENT) {

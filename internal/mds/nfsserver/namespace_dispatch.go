@@ -10,7 +10,7 @@ import (
 func (c *compound) executeNamespaceOperation(args nfs4.Args) (xdr.Value, error) {
 	switch args := args.(type) {
 	case *nfs4.PutFHArgs:
-		return nil, c.executePutFH(args)
+		return nil, c.recordStaleHandle(c.executePutFH(args))
 	case *nfs4.PutRootFHArgs, *nfs4.PutPubFHArgs:
 		return nil, c.executePutRootFH()
 	case *nfs4.GetFHArgs:

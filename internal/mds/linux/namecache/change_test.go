@@ -28,7 +28,7 @@ func TestFurtherRenameDoesNotRefuseTheRepetitionOfAChange(t *testing.T) {
 	require.True(t, f.refuseChange(time.Millisecond, "first"))
 	f.history.RecordRemoval(f.now.Add(time.Millisecond), renamingClient, formerLocation, namespace.TypedID{ID: renamedFileID, Type: namespace.TypeDirectory})
 	require.False(t, f.refuseChange(2*time.Millisecond, "first"))
-	require.True(t, f.refuseChange(pathWalkTimeout, "first"))
+	require.False(t, f.refuseChange(pathWalkTimeout, "first"), "the same repetition after a delay")
 }
 
 func TestForgottenRenameRefusesOneChangeInAll(t *testing.T) {
