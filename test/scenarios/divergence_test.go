@@ -36,7 +36,8 @@ func startWithOldMajority(t *testing.T, restoreWitness func(c *cluster, name, im
 	_, err := c.Admin().WaitUntilSafe(c.newContext())
 	require.NoError(t, err)
 	metadataImage, dataImage := c.copyDisk("mds1"), c.copyDisk("ds1")
-	c.applyToNodes(c.KillNode, "mds2", "ds2")
+	// The witness goes first, or it could see the entry by which the leader records the absence of its host's member.
+	c.applyToNodes(c.KillNode, "ds2", "mds2")
 	saved := generateFiles("file", 1, 5, kibibyte)
 	c.saveFiles(saved)
 	c.applyToNodes(c.KillNode, "mds0", "mds1", "ds0", "ds1")
