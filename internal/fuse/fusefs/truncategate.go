@@ -105,8 +105,15 @@ func (fs *fileSystem) handleAnnouncement(n *node, truncateID uint64) (isPending 
 	case <-ready:
 		return false
 	case <-time.After(announcementDelay):
-		return true
+		// obtainLoan can be late, and a pending answer lets the truncating host confirm this host's pushes early.
+		return !n.truncateGate.hasGrantedLoan()
 	}
+}
+
+func (g *truncateGate) hasGrantedLoan() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.loan != nil && isClosed(g.loan.granted)
 }
 
 // endAnnouncement lets the lender go on, which gives the kernel the size that the client knows by then.
