@@ -31,11 +31,10 @@ func (n *Namespace) readWholeVersion(id object.FileID) (version inodeVersion, er
 // that it has in target. Otherwise they would also show under a name that is outside the tree, or that target lacks.
 func (n *Namespace) CanRestoreInPlace(current, target SnapshotID, file object.FileID) (bool, error) {
 	var versions [2]inodeVersion
-	var ids [2]object.FileID
 	for index, snapshot := range [...]SnapshotID{current, target} {
-		var err error
-		if ids[index], err = n.GetVersionID(snapshot, file); err == nil {
-			versions[index], err = n.readWholeVersion(ids[index])
+		version, err := n.GetVersionID(snapshot, file)
+		if err == nil {
+			versions[index], err = n.readWholeVersion(version)
 		}
 		if err != nil {
 			return false, err
@@ -44,8 +43,8 @@ func (n *Namespace) CanRestoreInPlace(current, target SnapshotID, file object.Fi
 	if versions[0].hasSameAttributes(&versions[1]) {
 		return true, nil
 	}
-	currentPaths, currentErr := readSnapshot(n, ids[0], snapshotReader.listPaths)
-	targetPaths, targetErr := readSnapshot(n, ids[1], snapshotReader.listPaths)
+	currentPaths, currentErr := n.ListSnapshotPaths(current, file)
+	targetPaths, targetErr := n.ListSnapshotPaths(target, file)
 	slices.Sort(targetPaths)
 	return len(currentPaths) == int(versions[0].inode.LinkCount) && !slices.ContainsFunc(currentPaths, func(path string) bool {
 		_, isKept := slices.BinarySearch(targetPaths, path)
@@ -86,6 +85,22 @@ func (n *Namespace) RestrictDirectory(directory, version object.FileID) error {
 	return nil
 }
 
+// ListSnapshotPaths returns the names of the live file in snapshot id, as paths from its root that start with "/".
+func (n *Namespace) ListSnapshotPaths(id SnapshotID, file object.FileID) ([]string, error) {
+	table := n.snapshots.Load()
+	reader := snapshotReader{namespace: n, table: table, snapshot: table.findByID(id)}
+	if reader.snapshot == nil {
+		return nil, syscall.ESTALE
+	}
+	paths, err := reader.listPaths(file)
+	return paths, cmp.Or(reader.checkExistence(), err)
+}
+
+// FindLocation returns the name of a live directory.
+func (n *Namespace) FindLocation(directory object.FileID) (Location, error) {
+	return n.findLink(directory)
+}
+
 // GetLiveID returns the ID that version has or had in the live tree, or 0 if its snapshot has been deleted.
 func (n *Namespace) GetLiveID(version object.FileID) object.FileID {
 	if snapshot, file := n.snapshots.Load().resolveVersionID(version); snapshot != nil {
@@ -115,7 +130,8 @@ func (n *Namespace) CreateCloneTarget(version object.FileID) (object.FileID, err
 
 // RestoreName makes location refer to file, which gets the attributes of version. It replaces any file but a directory. file
 // is a result of CreateCloneTarget, or has a name, or is 0 for a new directory or special file. The result is its ID.
-func (n *Namespace) RestoreName(location Location, version, file object.FileID) (restored, orphan object.FileID, err error) {
+// isFurtherName means that the restore has given file another name already, so this one may be in another quota.
+func (n *Namespace) RestoreName(location Location, version, file object.FileID, isFurtherName bool) (restored, orphan object.FileID, err error) {
 	source, err := n.readWholeVersion(version)
 	if err != nil {
 		return 0, 0, err
@@ -134,7 +150,7 @@ func (n *Namespace) RestoreName(location Location, version, file object.FileID) 
 	if file == 0 || file != target.fileID {
 		if file == 0 {
 			inode = t.insertInode(n.makeInode(newID, target.directory, &CreateRequest{Type: source.inode.Type, Device: source.inode.Device, SymlinkTarget: source.symlinkTarget}, 0))
-		} else if inode, err = t.addRestoredLink(file, target.directory, &source.inode); err != nil {
+		} else if inode, err = t.addRestoredLink(file, target.directory, &source.inode, isFurtherName); err != nil {
 			return 0, 0, err
 		}
 		if orphan, err = t.replaceEntry(&target, inode); err != nil {
@@ -149,8 +165,8 @@ func (n *Namespace) RestoreName(location Location, version, file object.FileID) 
 	return inode.ID, orphan, nil
 }
 
-// addRestoredLink accounts for a new name of file in directory. The names of a version with several may be in different quotas.
-func (t *transaction) addRestoredLink(file object.FileID, directory, version *Inode) (*Inode, error) {
+// addRestoredLink accounts for a new name of file in directory.
+func (t *transaction) addRestoredLink(file object.FileID, directory, version *Inode, isFurtherName bool) (*Inode, error) {
 	inode, err := t.getInode(file)
 	switch {
 	case err != nil:
@@ -162,7 +178,9 @@ func (t *transaction) addRestoredLink(file object.FileID, directory, version *In
 	case inode.LinkCount == 0:
 		return nil, syscall.ESTALE
 	default:
-		if err = t.namespace.checkLinkQuota(inode, directory); errors.Is(err, syscall.EXDEV) && version.LinkCount > 1 {
+		// A file with its former ctime has its former links, which the restore may not visit. A copy would separate them.
+		keepsOtherNames := version.LinkCount > 1 && inode.ChangeTime == version.ChangeTime
+		if err = t.namespace.checkLinkQuota(inode, directory); errors.Is(err, syscall.EXDEV) && (isFurtherName || keepsOtherNames) {
 			err = nil
 		}
 	}

@@ -48,8 +48,6 @@ type restoration struct {
 	directoryByPath map[string]restoredDirectory
 	// linkedFileByID has the live file that stands for each restored file with several names.
 	linkedFileByID map[object.FileID]object.FileID
-	// replacedAuditRoots has the audited directories whose paths in the snapshot now have another audited directory.
-	replacedAuditRoots map[object.FileID]bool
 	// removedPaths go last, so that a renamed file can first get its old name back.
 	removedPaths []string
 	// skippedPrefix starts the paths below the latest directory that is removed or could not be created.
@@ -69,7 +67,7 @@ func (m *Manager) RestoreSnapshot(ctx context.Context, current, target namespace
 	var hasFailed bool
 	r := &restoration{
 		Manager: m, ctx: ctx, current: current, target: target, directoryByPath: map[string]restoredDirectory{},
-		linkedFileByID: map[object.FileID]object.FileID{}, replacedAuditRoots: map[object.FileID]bool{},
+		linkedFileByID: map[object.FileID]object.FileID{},
 		reportFailure: func(err error) {
 			failureMutex.Lock()
 			defer failureMutex.Unlock()
@@ -79,7 +77,15 @@ func (m *Manager) RestoreSnapshot(ctx context.Context, current, target namespace
 	}
 	r.clones.SetLimit(maxParallelRestoreCount)
 	defer m.AwaitInvalidations()
-	err = m.DiffSnapshots(ctx, current, target, func(difference *namespace.Difference) error {
+	if changeCount, err = r.moveAuditRootsBack(); err != nil {
+		return 0, err
+	} else if changeCount > 0 {
+		if r.current, err = r.createIntermediateSnapshot(); err != nil {
+			return 0, err
+		}
+		defer func() { err = errors.Join(err, m.DeleteSnapshot(r.current)) }()
+	}
+	err = m.DiffSnapshots(ctx, r.current, target, func(difference *namespace.Difference) error {
 		if changeCount++; r.skippedPrefix == "" || !strings.HasPrefix(difference.Path, r.skippedPrefix) {
 			r.checkResult(difference.Path, r.applyDifference(difference))
 		}
@@ -142,7 +148,7 @@ func (r *restoration) findDirectory(directoryPath string) (directory restoredDir
 	return directory, err
 }
 
-// restoreAuditing makes directory the root of an audited tree, if it replaces one that was renamed since the snapshot.
+// restoreAuditing makes directory the root of an audited tree, if it replaces one that could not be moved back.
 func (r *restoration) restoreAuditing(directory restoredDirectory) error {
 	original := r.Namespace.GetLiveID(directory.version)
 	if original == directory.live || !r.Namespace.GetAuditRoots()[original] {
@@ -152,7 +158,6 @@ func (r *restoration) restoreAuditing(directory restoredDirectory) error {
 		return err
 	}
 	r.DiscardClientCaches()
-	r.replacedAuditRoots[original] = true
 	return nil
 }
 
@@ -209,7 +214,8 @@ func (r *restoration) applyDifference(difference *namespace.Difference) error {
 		return err
 	}
 	if linked := r.linkedFileByID[file.ID]; linked != 0 {
-		_, err := r.restoreName(location, version, linked)
+		_, orphan, err := r.Namespace.RestoreName(location, version, linked, true)
+		r.releaseOrphan(orphan)
 		return err
 	}
 	// A special file has no content that could differ.
@@ -266,11 +272,15 @@ func (r *restoration) hasContentOf(file, version object.FileID) bool {
 }
 
 func (r *restoration) restoreName(location namespace.Location, version, file object.FileID) (object.FileID, error) {
-	restored, orphan, err := r.Namespace.RestoreName(location, version, file)
+	restored, orphan, err := r.Namespace.RestoreName(location, version, file, false)
+	r.releaseOrphan(orphan)
+	return restored, err
+}
+
+func (r *restoration) releaseOrphan(orphan object.FileID) {
 	if orphan != 0 {
 		r.ReleaseFile(orphan)
 	}
-	return restored, err
 }
 
 // removeTree removes what is at location, if anything.
@@ -288,11 +298,9 @@ func (r *restoration) removeTree(location namespace.Location) error {
 	}
 	var result namespace.RemoveResult
 	if err == nil {
-		result, err = r.removeEntry(location, inode.ID)
+		result, err = r.Namespace.Remove(superuser, location.Directory, location.Name, nil)
 	}
-	if result.Orphan != 0 {
-		r.ReleaseFile(result.Orphan)
-	}
+	r.releaseOrphan(result.Orphan)
 	switch {
 	case errors.Is(err, syscall.ENOENT), errors.Is(err, syscall.ESTALE):
 		return nil
@@ -302,18 +310,4 @@ func (r *restoration) removeTree(location namespace.Location) error {
 		return fmt.Errorf("the directory %q is the root of an audited tree, so it stays", location.Name)
 	}
 	return err
-}
-
-// removeEntry removes location, which names file.
-func (r *restoration) removeEntry(location namespace.Location, file object.FileID) (result namespace.RemoveResult, err error) {
-	if r.replacedAuditRoots[file] {
-		if err := r.Namespace.SetAuditRoot(file, false); err != nil {
-			return result, err
-		}
-	}
-	result, err = r.Namespace.Remove(superuser, location.Directory, location.Name, nil)
-	if r.replacedAuditRoots[file] && result.Removed.ID != file {
-		err = errors.Join(err, r.Namespace.SetAuditRoot(file, true))
-	}
-	return result, err
 }

@@ -1,0 +1,92 @@
+package snapshot
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// A restore creates a renamed directory again. The root of an audited tree must keep its ID instead, because
+// its versions in all snapshots are audited by that ID. So it is moved back before the differences are computed.
+
+// movedDirectory is a live directory, with its path in the snapshot that is restored.
+type movedDirectory struct {
+	id   object.FileID
+	path string
+}
+
+// moveAuditRootsBack returns the number of roots of audited trees that have had another path in the tree. It reports each that it cannot move.
+func (r *restoration) moveAuditRootsBack() (movedCount int, _ error) {
+	var roots []movedDirectory
+	for root := range r.Namespace.GetAuditRoots() {
+		currentPaths, currentErr := r.Namespace.ListSnapshotPaths(r.current, root)
+		targetPaths, targetErr := r.Namespace.ListSnapshotPaths(r.target, root)
+		if err := cmp.Or(currentErr, targetErr); err != nil {
+			return 0, err
+		}
+		if len(currentPaths) > 0 && len(targetPaths) > 0 && currentPaths[0] != targetPaths[0] {
+			roots = append(roots, movedDirectory{root, targetPaths[0]})
+		}
+	}
+	// With a temporary name, no root is an ancestor of a path in the snapshot.
+	for _, root := range roots {
+		location, err := r.Namespace.FindLocation(root.id)
+		if err = cmp.Or(err, r.ctx.Err()); err == nil {
+			err = r.renameToTemporary(location)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	slices.SortFunc(roots, func(a, b movedDirectory) int { return strings.Count(a.path, "/") - strings.Count(b.path, "/") })
+	for _, root := range roots {
+		r.checkResult(root.path, r.moveDirectory(root))
+	}
+	return len(roots), nil
+}
+
+// renameToTemporary gives location, if it exists, a name that the snapshot lacks.
+func (r *restoration) renameToTemporary(location namespace.Location) error {
+	temporary := namespace.Location{Directory: location.Directory, Name: fmt.Sprintf(".mirrorfs-restore-%016x", rand.Uint64())}
+	if _, err := r.Namespace.RenameExclusive(superuser, location, temporary, nil); !errors.Is(err, syscall.ENOENT) {
+		return err
+	}
+	return nil
+}
+
+func (r *restoration) moveDirectory(directory movedDirectory) error {
+	source, sourceErr := r.Namespace.FindLocation(directory.id)
+	target, targetErr := r.locatePath(directory.path)
+	if err := cmp.Or(sourceErr, targetErr); err != nil {
+		return err
+	}
+	if source.Directory != target.Directory {
+		// Its former ancestors may have hidden its newer files. It gets its attributes once those are gone.
+		if _, err := r.Namespace.SetAttributes(superuser, directory.id, namespace.Attributes{UID: new(uint32), Mode: new(uint32)}, nil); err != nil {
+			return err
+		}
+	}
+	if err := r.renameToTemporary(target); err != nil {
+		return err
+	}
+	_, err := r.Namespace.RenameExclusive(superuser, source, target, nil)
+	return err
+}
+
+// createIntermediateSnapshot returns a snapshot of the tree after moveAuditRootsBack, which the caller deletes.
+func (r *restoration) createIntermediateSnapshot() (namespace.SnapshotID, error) {
+	root, err := r.findRoot()
+	if err != nil {
+		return 0, err
+	}
+	requestID := rand.Uint64() | 1
+	created, err := r.runCreation(namespace.Snapshot{Directory: root.live, Name: fmt.Sprintf("during-restore-%016x", requestID), RequestID: requestID})
+	return created.ID, err
+}
