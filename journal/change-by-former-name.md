@@ -4,12 +4,15 @@
 - **Symptom:** another host renamed a file or its directory, and wrote a new one under that name. For up to 60 s, a Linux host's `truncate`, `chmod` and `setxattr` by that name changed the renamed file.
   Below a renamed directory, so did `unlink` and `rename`.
 - **Cause:** only an OPEN was [checked for former names](linux-opens-lost-name.md).
-- **Fix:** such a request gets `NFS4ERR_STALE` once, after which the system call looks up its whole path. A call on a descriptor is not repeated, so a file that the host has open is exempt. `truncate` is not, because it alone sends no open's stateid.
+- **Fix:** such a request gets `NFS4ERR_STALE` once, after which the system call looks up its whole path. A call on a descriptor is not repeated, so a file that the host has open is exempt. `truncate` is not, because it alone sends neither an open's stateid nor the mtime.
 - **Rejected:** a refusal of each call, with 2 s for its repetition. A repetition that is told to wait would outlast that, and fail. For the same reason, forgotten removals refuse only one call, not one for each file.
 - **A regression:** the first version refused the repetition of a call whose file had been replaced, because the new file had been renamed too. `linux/missed-grace-keeps-replaced-name` showed that.
   A file or directory that the host looks up within 15 s of an `NFS4ERR_STALE` is now exempt. `linux/change-of-replaced-file-gives-estale` has the plain cases.
+- **Three more regressions**, which the independent test of this fix found. A RENAME was refused too. For a target that the host has open, the refusal of the first half gave `ETXTBSY` (`linux/rename-over-open-file-gives-etxtbsy`),
+  and that of the second deleted the target (`linux/refused-rename-deletes-open-target`). That part is undone, so `linux/rename-by-former-name-moves-archived-file` still fails. Exempting only those halves was not tried.
+  And the guess that only `truncate` sends the anonymous stateid was wrong: `ftruncate` does so during a reclaim (`linux/restart-fails-ftruncate-below-renamed-directory`).
 - **Cost:** one more walk of the path for each changed file, for up to a minute after a rename that the host has not seen. Each such request reads the ancestors' inodes, which was not measured.
-- **What remains:** a call on a directory; `chmod` and `setxattr` of a file that the host has open; and a call by a former name after one by a valid or relative path has taken the refusal.
+- **What remains:** `rename`; a call on a directory; `chmod` and `setxattr` of a file that the host has open; and a call by a former name after one by a valid or relative path has taken the refusal.
   A further rename refuses nothing within 2 s of that, because it would fail the repetition.
   By the source, a call fails with `ESTALE` if the MDS restarts between its refusal and its repetition.
 - **Test:** `linux/change-by-former-name-reaches-renamed-file` failed on 4edff959, and passes relayed and direct, also after a restart.

@@ -16,6 +16,10 @@ import (
 func TestOwnChangeDoesNotHideWriteOfAnotherClient(t *testing.T) {
 	runOnVersions(t, addRelayedVersions([]clientVersion{linux612V42, linux61V42}), func(t *testing.T, g *guest) {
 		const blockSize = 4 * kibibyte
+		writeAccess := unix.O_WRONLY // It is the only access with which a single open uses layouts.
+		if g.version.isRelayed {
+			writeAccess = unix.O_RDWR
+		}
 		initial := generateBytes(1, 3*blockSize)
 		foreignBlock := generateBytes(2, blockSize)
 		expected := overwriteBytes(initial, 0, foreignBlock)
@@ -37,7 +41,7 @@ func TestOwnChangeDoesNotHideWriteOfAnotherClient(t *testing.T) {
 			g.writeFile(t, path.Join(m.directory, outputName), initial)
 			readFile(t, m)
 			g.clearTrace(t)
-			file := m.openFile(outputName, unix.O_WRONLY)
+			file := m.openFile(outputName, writeAccess)
 			rewriteLastBlock(t, file)
 			rewriteLastBlock(t, file)
 			require.NoError(t, file.Close())
@@ -48,7 +52,7 @@ func TestOwnChangeDoesNotHideWriteOfAnotherClient(t *testing.T) {
 			m := g.mountWithoutOptions(t, clustertest.Options{})
 			g.writeFile(t, path.Join(m.directory, outputName), initial)
 			readFile(t, m)
-			file := m.openFile(outputName, unix.O_WRONLY)
+			file := m.openFile(outputName, writeAccess)
 			writeForeignBlock(t, m)
 			rewriteLastBlock(t, file)
 			rewriteLastBlock(t, file)

@@ -12,6 +12,7 @@ import (
 )
 
 // checkChangeByName returns NFS4ERR_STALE if a Linux host may be changing or removing a file through a path that it has lost.
+// No RENAME can be refused: it may be either half of the replacement of an open file, which Linux does not repeat.
 func (c *compound) checkChangeByName(arguments nfs4.Args) error {
 	if !c.profile.Has(clientstate.CachesNames) || c.replayed != nil || !c.current.isSet {
 		return nil
@@ -19,18 +20,12 @@ func (c *compound) checkChangeByName(arguments nfs4.Args) error {
 	isStale := false
 	switch args := arguments.(type) {
 	case *nfs4.SetAttrArgs:
-		isStale = c.refuseAttributeChange(args.Attributes.Mask.Has(nfs4.AttrSize) && args.StateID == nfs4.AnonymousStateID)
+		isStale = c.refuseAttributeChange(args.Attributes.Mask == nfs4.NewBitmap(nfs4.AttrSize) && args.StateID == nfs4.AnonymousStateID)
 	case *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
 		isStale = c.refuseAttributeChange(false)
 	case *nfs4.RemoveArgs:
 		// Linux does not repeat the REMOVE of a silly-renamed file.
-		isStale = !strings.HasPrefix(args.Name, sillyrename.Prefix) && c.refuseChange(args.Name, c.current.file)
-	case *nfs4.RenameArgs:
-		name := args.NewName
-		if strings.HasPrefix(name, sillyrename.Prefix) {
-			name = args.OldName // Both halves of a replacement share one refusal.
-		}
-		isStale = c.saved.isSet && c.refuseChange(name, c.current.file, c.saved.file)
+		isStale = !strings.HasPrefix(args.Name, sillyrename.Prefix) && c.refuseChange(args.Name)
 	}
 	if isStale {
 		return nfs4.ErrStale
@@ -47,11 +42,11 @@ func (c *compound) recordStaleHandle(err error) error {
 }
 
 // refuseAttributeChange exempts a file of which the host may have a descriptor. A call on that sends the same
-// request, and is not repeated. Only a truncate tells the two apart, by its stateid.
+// request, and is not repeated. Only a truncate tells the two apart, by its stateid and its missing mtime.
 func (c *compound) refuseAttributeChange(isTruncateByName bool) bool {
 	file := c.current.file
 	if inode, err := c.namespace.GetInode(file); err != nil || inode.Type != namespace.TypeRegular ||
-		!isTruncateByName && c.opens.GetAccess(c.client, file) != 0 || !c.refuseChange("", file) {
+		!isTruncateByName && c.opens.GetAccess(c.client, file) != 0 || !c.refuseChange("") {
 		return false
 	}
 	if isTruncateByName {
@@ -60,15 +55,13 @@ func (c *compound) refuseAttributeChange(isTruncateByName bool) bool {
 	return true
 }
 
-// refuseChange is namecache.History.RefuseChange for name in the current file, on a path through files and their ancestors.
-func (c *compound) refuseChange(name string, files ...object.FileID) bool {
+// refuseChange is namecache.History.RefuseChange for name in the current file, on a path through that file and its ancestors.
+func (c *compound) refuseChange(name string) bool {
 	var pathFiles []object.FileID
-	for _, file := range files {
-		for depth := 0; file != 0 && file != namespace.RootID && depth < maxPathDepth; depth++ {
-			inode, _ := c.namespace.GetInode(file) // A removed directory has no parent.
-			c.nameHistory.AddForgottenRemovals(&inode)
-			pathFiles, file = append(pathFiles, file), inode.Parent
-		}
+	for file := c.current.file; file != 0 && file != namespace.RootID && len(pathFiles) < maxPathDepth; {
+		inode, _ := c.namespace.GetInode(file) // A removed directory has no parent.
+		c.nameHistory.AddForgottenRemovals(&inode)
+		pathFiles, file = append(pathFiles, file), inode.Parent
 	}
 	return c.nameHistory.RefuseChange(time.Now(), c.client, namespace.Location{Directory: c.current.file, Name: name}, pathFiles)
 }
