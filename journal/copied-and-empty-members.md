@@ -17,6 +17,10 @@ A majority for every start was not built, because two domains would not start af
 Volume snapshots keep birth times. Their disks equal those after a crash at the time of the snapshot, so no rule can refuse them and serve that crash:
 `mds/dead-witness-confirms-reverted-volume` remains.
 
+The independent test of this fix found that `rsync` skips the unchanged `origin`, and that `cp -a` into the existing directory keeps its inode:
+`mds/rsync-restore-hides-copied-metadata` and `mds/in-place-copy-hides-old-host` remain. A rule was not tried: in such a copy, the ctime of the last log
+segment differs from its mtime. So it can after a power loss, if the segment is a renamed spare, unless the pool writes and syncs it after the rename.
+
 ## Empty members
 
 `mds/reinstalled-first-host-serves-empty-cluster`: an empty single member served once any data server had joined, also the emptied one of its own host.
