@@ -6,8 +6,10 @@
 
 **Cause.** The mount read no groups for user 0, because they add nothing to the rights of a trusted root.
 
-**Fix.** After a refusal it reads them, and repeats the request if there are any.
+**Fix.** It reads and caches them as for any other user.
 
-**Test.** `access/squashed-root-loses-groups-on-fuse`.
+**Failed first.** Reading them only after a refusal, and repeating the request. The independent test of that fix found a `denied` audit entry for each successful read.
 
-**Cost.** Such a thread's first request in each second can be refused and repeated, which leaves a `denied` entry in an audited tree. Not measured.
+**Tests.** `access/squashed-root-loses-groups-on-fuse` and `access/squashed-root-is-audited-as-denied`.
+
+**Cost.** One read of `/proc` each second for each calling thread of root. Not measured.

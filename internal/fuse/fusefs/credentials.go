@@ -53,13 +53,6 @@ func (c *credentialCache) getGeneration() *credentialGeneration {
 
 func (c *credentialCache) getContext(caller fuse.Caller) *callerContext {
 	generation := c.getGeneration()
-	if caller.Uid == 0 {
-		if cached, found := generation.contextByCaller.Load(caller); found {
-			return cached.(*callerContext)
-		}
-		// Groups add to the rights of root only under root squash, so its threads share an entry until RefreshCredentials.
-		caller.Pid = 0
-	}
 	if cached, found := generation.contextByCaller.Load(caller); found {
 		return cached.(*callerContext)
 	}
@@ -71,8 +64,14 @@ func (c *credentialCache) getContext(caller fuse.Caller) *callerContext {
 func (c *credentialCache) readContext(caller fuse.Caller) *callerContext {
 	status := readThreadStatus(caller.Pid)
 	credentials := fsclient.Credentials{UID: caller.Uid, GID: caller.Gid, Groups: status.getGroups()}
+	var capabilities *capability.Set
+	if caller.Uid == 0 {
+		// Its groups matter only under root squash, which ignores group 0.
+		credentials.Groups = slices.DeleteFunc(credentials.Groups, func(group uint32) bool { return group == 0 })
+	} else {
+		capabilities = readNamespaceCapabilities(caller.Pid, status)
+	}
 	ctx := fsclient.WithCredentials(context.Background(), credentials)
-	capabilities := readNamespaceCapabilities(caller.Pid, status)
 	if capabilities != nil {
 		ctx = c.client.WithCapabilities(ctx, uint64(capabilities.Mask), capabilities.Users, capabilities.Groups)
 	}
@@ -94,9 +93,6 @@ var _ fusedevice.CredentialRefresher = (*fileSystem)(nil)
 // RefreshCredentials implements fusedevice.CredentialRefresher.
 func (fs *fileSystem) RefreshCredentials(caller fuse.Caller) (hasChanged bool) {
 	current := fs.credentials.readContext(caller)
-	if caller.Uid == 0 && !slices.ContainsFunc(current.Groups, func(group uint32) bool { return group != 0 }) {
-		return false
-	}
 	value, _ := fs.credentials.getGeneration().contextByCaller.Swap(caller, current)
 	// Without an entry, the credentials of the request have expired since, and may differ.
 	previous, found := value.(*callerContext)

@@ -14,10 +14,16 @@ import (
 // revocations of a change, so they differ from the current rules if the leader's configuration has changed,
 // or if a failover has interrupted a change.
 
-// unknownRules stand for rules of which only the digest is stored.
-var unknownRules = export.Rules{
-	{Network: netip.MustParsePrefix("0.0.0.0/0"), Access: export.Access{TrustsRoot: true}},
-	{Network: netip.MustParsePrefix("::/0"), Access: export.Access{TrustsRoot: true}},
+// listPossibleFormerRules stands for rules of which only a different digest is stored. The leader checks each reclaim
+// against all current options but the path, so only a configured path counts as new.
+func (t *Table) listPossibleFormerRules() export.Rules {
+	rules := slices.Clone(t.rules)
+	for index := range rules {
+		if _, isStored := t.overrideByNetwork[rules[index].Network]; !isStored {
+			rules[index].Path = ""
+		}
+	}
+	return rules
 }
 
 // loadEnforcedRules precedes the replacement of the stored digest.
@@ -30,7 +36,7 @@ func (t *Table) loadEnforcedRules() error {
 	case t.record == exportsRecord{} || t.record.digest == computeRulesDigest(t.rules):
 		t.storeEnforcedRules(t.rules)
 	default:
-		t.storeEnforcedRules(unknownRules)
+		t.storeEnforcedRules(t.listPossibleFormerRules())
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -147,5 +148,19 @@ func TestNextTermRevokesOnlyHostsThatHaveLostARight(t *testing.T) {
 			require.Equal(t, step.isRevoked, matches(netip.MustParseAddr("10.1.0.1"), hostcert.NoCertificate), step.configured)
 			return 0
 		}}, nil)
+	}
+}
+
+func TestUnknownFormerRulesRevokeOnlyConfiguredPaths(t *testing.T) {
+	leader := openLeader(t)
+	stored, err := export.ParseRule("10.0.0.3,path=/a")
+	require.NoError(t, err)
+	var batch metastore.Batch
+	records.SetValue(&batch, makeExportsKey(), &exportsRecord{changeEpoch: 1})
+	records.SetValue(&batch, makeRuleKey(records.PrefixExportRule, stored.Network), &override{rule: stored})
+	leader.Submit(&batch)
+	table, _ := loadTable(t, leader, "10.0.0.1,ro", "10.0.0.2,path=/a")
+	for host, expected := range map[string]bool{"10.0.0.1": false, "10.0.0.2": true, "10.0.0.3": false} {
+		require.Equal(t, expected, table.hasLostRight(netip.MustParseAddr(host), hostcert.NoCertificate), host)
 	}
 }
