@@ -12,6 +12,7 @@ Found by the independent tests of the metadata service and of the operator's too
 
 Ordering the lineages by the terms in their records was rejected, because a blocked candidate of the old one keeps raising its term.
 The original script of the restore passed once on the faulty release, when the announcement came first. It now pauses the witness.
+The independent test of the binding found that it failed every probe on a full disk (`operator/full-witness-disk-is-offline-after-upgrade`). The witness now keeps it in memory until it has space.
 
 ## Cost
 

@@ -30,6 +30,8 @@ type witnessBinding struct {
 	mutex   sync.Mutex
 	file    recordfile.File
 	current atomic.Pointer[control.WitnessBinding]
+	// isUnsaved means that the disk had no space for current, so each probe tries again. The records need no space.
+	isUnsaved atomic.Bool
 	// checkStartTime is nil unless a disk check is in progress.
 	checkStartTime atomic.Pointer[time.Time]
 }
@@ -54,25 +56,27 @@ func (b *witnessBinding) checkLineage(lineageID uint64) error {
 	return nil
 }
 
-// adoptBinding durably accepts the first cluster, and then each later restore of it.
+// adoptBinding accepts the first cluster, and then each later restore of it.
 func (b *witnessBinding) adoptBinding(next control.WitnessBinding) error {
-	if next.ClusterID == 0 || next == *b.current.Load() {
+	if next.ClusterID == 0 || next == *b.current.Load() && !b.isUnsaved.Load() {
 		return nil
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	switch current := b.current.Load(); {
-	case current.ClusterID == 0:
+	case current.ClusterID == 0, next == *current:
 	case current.ClusterID != next.ClusterID:
 		return fmt.Errorf("metadata belongs to cluster %016x, expected %016x", next.ClusterID, current.ClusterID)
 	case next.RestoreTerm <= current.RestoreTerm:
 		return b.checkLineage(next.LineageID)
 	}
 	err := b.file.ReplaceRecord(&next)
-	if err == nil {
-		b.current.Store(&next)
+	if err != nil && !diskerror.IsFull(err) {
+		return err
 	}
-	return err
+	b.isUnsaved.Store(err != nil)
+	b.current.Store(&next)
+	return nil
 }
 
 // runDiskChecks writes periodically, because a hung disk shows in no other call of an idle witness. It returns why it has ended.

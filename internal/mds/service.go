@@ -192,7 +192,7 @@ func (s *service) awaitConfirmation() bool {
 		return true
 	case <-s.ctx.Done():
 	case <-time.After(proxy.LeaderTimeout):
-		s.config.Logger.Warn("no client is served until enough data servers are reachable to confirm the metadata; start them, or declare a lost one dead")
+		s.config.Logger.Warn("no client is served until enough data servers are reachable to confirm the metadata; start them, or declare a lost one dead; a new cluster needs two failure domains")
 	}
 	return false
 }
