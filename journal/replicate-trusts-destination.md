@@ -28,6 +28,12 @@ until that file is removed, because no snapshot has its content any longer.
 the path is unreadable too now goes (`operator/unreadable-directory-accumulates-replica-snapshots`). An I/O error during the comparison still keeps them all. A new mtime within the
 former one's whole second was taken for the destination's rounding (`operator/replicate-keeps-whole-second-mtime`).
 
+The same test showed that a renamed file was deleted and sent again after a killed run, as in the fourth release, which loses it if the source has lost it
+(`operator/replicate-deletes-last-copy-of-renamed-file`). Each former name now carries its states.
+
+**A mistake that only a timing run showed.** The first checkpoint renamed the snapshot that the run was reading by name, so every run of over 10 s failed with `ENOENT`.
+No test had lasted that long. A second snapshot now carries the checkpoint (`operator/long-replication-loses-its-snapshot`).
+
 **Cost.** A run's time now depends on the size of the tree, and it keeps each directory and linked name in memory. The first run after the upgrade reads both trees.
 
 **Tests.** `TestEverySuccessfulReplicationLeavesAnEqualDestination`, `TestReplicateReadsAReplicaThatThePreviousReleaseHasConfirmed`, and in `operator/`:

@@ -25,6 +25,10 @@ import (
 // completeStatePrefix starts the name of the snapshot that a destination cluster has of its last complete state.
 const completeStatePrefix = "replicated-"
 
+// checkpointPrefix precedes the name of a partial state in that of its checkpoint. A run reads its state by
+// name and so cannot rename it. It renames the checkpoint instead, a snapshot whose content is never used.
+const checkpointPrefix = "checkpoint-"
+
 // Operator is the part of the operator API that a replication needs.
 type Operator interface {
 	admin.Snapshots
@@ -75,6 +79,8 @@ type Run struct {
 	// lock excludes other runs with the same destination.
 	lock    net.Listener
 	current state
+	// checkpoint has the ID 0 unless the run has one.
+	checkpoint state
 	// obsolete has the earlier snapshots of the source for this destination.
 	obsolete []state
 }
@@ -116,8 +122,20 @@ func (r *Run) prepareUpdate(ctx context.Context, prefix string, options Options)
 	}
 	states := selectStates(r.obsolete)
 	r.current = state{baseName: prefix + time.Now().UTC().Format(timeLayout), isPartial: true}
-	if len(states) > 0 && states[len(states)-1].describesRoot(changeTime) {
-		r.current.verifiedTime = states[len(states)-1].verifiedTime
+	checkpoints, err := listStates(ctx, r.source, checkpointPrefix+prefix)
+	if err != nil {
+		return err
+	}
+	if len(states) > 0 {
+		latest := states[len(states)-1]
+		for _, checkpoint := range checkpoints {
+			if latest.isPartial && checkpoint.baseName == checkpointPrefix+latest.baseName {
+				latest.verifiedTime = max(latest.verifiedTime, checkpoint.verifiedTime)
+			}
+		}
+		if latest.describesRoot(changeTime) {
+			r.current.verifiedTime = latest.verifiedTime
+		}
 	}
 	if r.current.Snapshot, err = admin.CreateSnapshot(ctx, r.source.Snapshots, r.source.Path, r.current.formatName()); err != nil {
 		return err
@@ -135,7 +153,7 @@ func (r *Run) prepareUpdate(ctx context.Context, prefix string, options Options)
 			}
 		}
 	}
-	return nil
+	return deleteStates(ctx, r.source, checkpoints)
 }
 
 func (r *Run) locateState(earlier state) transfer.Location {
@@ -170,7 +188,14 @@ func addChange(changeByPath map[string]*transfer.ReplicaChange, stateIndex int, 
 	change.LastState = stateIndex
 	hasContent := false
 	for _, oldPath := range difference.OldPaths {
-		change.EqualPaths, hasContent = append(change.EqualPaths, string(oldPath)), hasContent || string(oldPath) == changedPath
+		if string(oldPath) == changedPath {
+			hasContent = true
+			continue
+		}
+		if change.EqualStatesByPath == nil {
+			change.EqualStatesByPath = map[string][]int{}
+		}
+		change.EqualStatesByPath[string(oldPath)] = append(change.EqualStatesByPath[string(oldPath)], stateIndex)
 	}
 	if !hasContent {
 		change.OutdatedStates = append(change.OutdatedStates, stateIndex)
@@ -182,14 +207,38 @@ func (r *Run) CountBytes() int64 { return r.plan.CountBytes() }
 
 // Apply is transfer.ReplicaPlan.Apply. Finish must follow, unless it returns an error or counts one.
 func (r *Run) Apply(ctx context.Context, options transfer.Options, reportSkip func(path string)) (transfer.Summary, error) {
-	return r.plan.Apply(fsclient.WithoutSymlinks(ctx), options, reportSkip, func() error { return r.recordVerification(ctx) })
+	return r.plan.Apply(fsclient.WithoutSymlinks(ctx), options, reportSkip, func(isLast bool) error {
+		if isLast {
+			return r.recordVerification(ctx)
+		}
+		return r.saveCheckpoint(ctx)
+	})
+}
+
+func (r *Run) saveCheckpoint(ctx context.Context) (err error) {
+	r.checkpoint.baseName, r.checkpoint.isPartial = checkpointPrefix+r.current.baseName, true
+	if r.checkpoint.verifiedTime, err = r.destination.getChangeTime(ctx); err != nil {
+		return err
+	}
+	if r.checkpoint.ID != 0 {
+		return r.renameState(ctx, r.checkpoint)
+	}
+	r.checkpoint.Snapshot, err = admin.CreateSnapshot(ctx, r.source.Snapshots, r.source.Path, r.checkpoint.formatName())
+	return err
+}
+
+func (r *Run) renameState(ctx context.Context, renamed state) error {
+	return r.source.Snapshots.RenameSnapshot(ctx, admin.Snapshot{ID: renamed.ID, Name: []byte(renamed.formatName())})
 }
 
 func (r *Run) recordVerification(ctx context.Context) (err error) {
 	if r.current.verifiedTime, err = r.destination.getChangeTime(ctx); err != nil {
 		return err
 	}
-	return r.source.Snapshots.RenameSnapshot(ctx, admin.Snapshot{ID: r.current.ID, Name: []byte(r.current.formatName())})
+	if err := r.renameState(ctx, r.current); err != nil || r.checkpoint.ID == 0 {
+		return err
+	}
+	return r.source.Snapshots.DeleteSnapshot(ctx, r.checkpoint.ID)
 }
 
 // Finish returns the name of the source's snapshot that the destination equals.

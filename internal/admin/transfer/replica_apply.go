@@ -27,8 +27,8 @@ type replicaUpdate struct {
 
 // Apply makes the destination equal to the source, durably. As Copy does, it continues after a path has failed, and counts that in the Summary.
 // reportSkip receives the devices and sockets, which it omits. Until the result is complete, saveCheckpoint is
-// called from time to time, when the ctime of the destination's root is a valid Replica.VerifiedTime.
-func (p *ReplicaPlan) Apply(ctx context.Context, options Options, reportSkip func(path string), saveCheckpoint func() error) (Summary, error) {
+// called from time to time, when the ctime of the destination's root is a valid Replica.VerifiedTime. Until its last call, the source is in use.
+func (p *ReplicaPlan) Apply(ctx context.Context, options Options, reportSkip func(path string), saveCheckpoint func(isLast bool) error) (Summary, error) {
 	options.IsRecursive, options.IsArchive = true, true
 	u := &replicaUpdate{copier: &copier{options: options}}
 	for _, node := range p.listNodes() {
@@ -69,13 +69,13 @@ func (p *ReplicaPlan) Apply(ctx context.Context, options Options, reportSkip fun
 	stopCheckpoints()
 	applyByLevel(bottomUp, u.finishDirectory)
 	if ctx.Err() == nil && u.summary.ErrorCount > 0 && !u.hasUnknownAttributes.Load() {
-		u.recordError(ctx, saveCheckpoint())
+		u.recordError(ctx, saveCheckpoint(true))
 	}
 	return u.summary, context.Cause(ctx)
 }
 
 // startCheckpoints calls saveCheckpoint in each checkpointInterval, until the call of the function that it returns.
-func (p *ReplicaPlan) startCheckpoints(ctx context.Context, u *replicaUpdate, saveCheckpoint func() error) (stop func()) {
+func (p *ReplicaPlan) startCheckpoints(ctx context.Context, u *replicaUpdate, saveCheckpoint func(isLast bool) error) (stop func()) {
 	if slices.ContainsFunc(p.listNodes(), func(node *replicaNode) bool { return node.hasContent && !node.hasMetadata && node.looksCurrent() }) {
 		return func() {}
 	}
@@ -92,7 +92,7 @@ func (p *ReplicaPlan) startCheckpoints(ctx context.Context, u *replicaUpdate, sa
 			root, err := statEntry(ctx, p.Destination, false)
 			if err == nil && !u.hasUnknownAttributes.Load() &&
 				root.FileSystem.SetAttributes(ctx, root.Path, Permissions{Mode: root.info.Mode()}, Times{Modify: root.info.ModTime()}) == nil {
-				_ = saveCheckpoint()
+				_ = saveCheckpoint(false)
 			}
 		}
 	})

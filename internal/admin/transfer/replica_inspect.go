@@ -21,10 +21,10 @@ type targetVerdict struct {
 	hasContent bool
 	// hasMetadata means that it also has its owner, mode, ACLs and xattrs.
 	hasMetadata bool
-	// isOutdated means that the target is instead as in the state with stateIndex.
-	isOutdated bool
-	stateIndex int
-	isForeign  bool
+	// isOutdated means that the target is instead as in one of possibleStates, which has their indexes, newest first.
+	isOutdated     bool
+	possibleStates []int
+	isForeign      bool
 	// mayHaveMoved means that somebody may have renamed this directory or one above it, which changes no ctime below it.
 	mayHaveMoved bool
 }
@@ -119,14 +119,18 @@ func (p *ReplicaPlan) identifyContent(ctx context.Context, node *replicaNode) er
 			hasCurrentTime = hasCurrentTime || hasSizeAndTimeOf(node.target, earlier)
 		}
 	}
-	matchIndex := slices.IndexFunc(versions, func(version outdatedVersion) bool { return hasSizeAndTimeOf(node.target, version.entry) })
+	for _, version := range versions {
+		if hasSizeAndTimeOf(node.target, version.entry) {
+			node.possibleStates = append(node.possibleStates, version.stateIndex)
+		}
+	}
 	switch {
 	case p.isSuspect(node):
 	case hasCurrentTime && len(versions) == 0:
 		node.hasContent = true
 		return nil
-	case !hasCurrentTime && matchIndex >= 0:
-		node.isOutdated, node.stateIndex = true, versions[matchIndex].stateIndex
+	case !hasCurrentTime && len(node.possibleStates) > 0:
+		node.isOutdated = true
 		return nil
 	}
 	var err error
@@ -134,7 +138,7 @@ func (p *ReplicaPlan) identifyContent(ctx context.Context, node *replicaNode) er
 		return err
 	}
 	for _, version := range versions {
-		node.stateIndex = version.stateIndex
+		node.possibleStates = []int{version.stateIndex}
 		if node.isOutdated, err = p.hasContentOf(ctx, node.target, version.entry); err != nil || node.isOutdated {
 			return err
 		}

@@ -1,5 +1,7 @@
 package transfer
 
+import "slices"
+
 // replicaFile is a file of the source other than a directory.
 type replicaFile struct {
 	names []*replicaNode
@@ -28,8 +30,7 @@ func (p *ReplicaPlan) groupFiles() {
 		if node.target.info != nil && !node.target.isDirectory() {
 			nameCountByInode[node.target.getInodeKey()]++
 		}
-		// With several states, the size and the mtime of a target need not tell which of them has its content.
-		if node.isOutdated && node.target.info.Mode().IsRegular() && len(p.States) == 1 {
+		if node.isOutdated && node.target.info.Mode().IsRegular() {
 			outdatedByPath[node.path] = node
 		}
 		if node.err != nil || node.source.info == nil || node.source.isDirectory() {
@@ -62,8 +63,11 @@ func (p *ReplicaPlan) groupFiles() {
 	for _, file := range p.files {
 		for _, name := range file.names {
 			if name.change != nil {
-				for _, equalPath := range name.change.EqualPaths {
-					claimTarget(file, outdatedByPath[equalPath])
+				for equalPath, equalStates := range name.change.EqualStatesByPath {
+					former := outdatedByPath[equalPath]
+					if former != nil && !slices.ContainsFunc(former.possibleStates, func(index int) bool { return !slices.Contains(equalStates, index) }) {
+						claimTarget(file, former)
+					}
 				}
 			}
 		}

@@ -37,8 +37,8 @@ type ReplicaChange struct {
 	LastState int
 	// OutdatedStates has the indexes of the states that lack the file's content at this path.
 	OutdatedStates []int
-	// EqualPaths has paths at which a state has that content.
-	EqualPaths []string
+	// EqualStatesByPath has the indexes of the states that have that content at other paths.
+	EqualStatesByPath map[string][]int
 }
 
 // ErrReplicaChanged means that a destination has a foreign file.
@@ -220,7 +220,7 @@ func (p *ReplicaPlan) ListNeededStates() []bool {
 				isNeeded[index] = true
 			}
 		case node.isOutdated:
-			isNeeded[node.stateIndex] = true
+			isNeeded[node.possibleStates[0]], isNeeded[slices.Min(node.possibleStates)] = true, true
 		case node.hasContent && !node.hasMetadata && node.change != nil:
 			isNeeded[node.change.LastState] = true
 		}
