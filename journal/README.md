@@ -795,6 +795,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [What the fixes since 573aadc cost](cost-of-correctness-fixes.md)
 - [Figures and run accounts that left the manual](earlier-figures.md)
 - [Review of the speed changes](speed-review.md)
+- [Where the nightly run's time goes](where-the-time-goes.md)
 
 </details>
 
@@ -836,5 +837,6 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A stopped local cluster lost its ports](stopped-cluster-loses-ports.md)
 - [Torn appends in 20 million simulated schedules](torn-appends-in-long-simulation.md)
 - [The write-back in the simulation](write-back-simulation.md)
+- [Independent checks after the fourth release](checks-after-fourth-release.md)
 
 </details>

@@ -1,0 +1,36 @@
+# Independent checks after the fourth release
+
+None of these was made by an author of the code that it checked. The machine's load average was 40 to 650.
+
+## Of 4edff959
+
+| Part | New bugs | Held |
+|---|---|---|
+| The core, with a record of about 1.1 million calls under over 900 faults | 4 | No saved write was lost, and no answer was wrong. |
+| The clients | 5 | Relayed `vers=4.1` through lease expiry, restarts, drains, key rotation and full quotas |
+| The operator's tools | 12 | About 200 random histories with a restore, and 110 restores with skipped servers |
+
+The record confirmed P1, P4, P5, the fences of P2, the suspect files of P3, and F1 at 500 clients. It did not check F2, the clean files of P3, mappings, Linux hosts, clock steps, member changes or rights.
+In two reclaim storms with power losses, all contents were right, but the checker flagged 75 unrepaired files and 39 misfiled reports. The seven histories that were read showed errors of the checker; the others were not read.
+
+## Of the fixes
+
+Each group of fixes had regressions that its own tests had missed.
+
+| Group | Bugs found | Of those, regressions | Still open |
+|---|---|---|---|
+| FUSE | 8 | 7 | `client/earlier-write-undoes-synced-store`, a regression that was kept because the old bug undid saved writes under locks |
+| MDS, `replicate`, `cp` and `find` | 5 | 4 | |
+| Data servers, snapshots and restores | 5 | 5 | |
+| Linux client and rights | 5 | 5 | |
+| Members and export rules | 3 | 2 | `mds/rsync-restore-hides-copied-metadata`, `mds/in-place-copy-hides-old-host` |
+
+## Tests that the reviews found weaker
+
+| Test | Difference |
+|---|---|
+| `mds/audit-of-other-tree-stalls-cluster` | It compares CPU time. The finder's script limited the duration and the elections, and passes too. |
+| `ds/deleted-versions-block-freeing-of-space` | It has a timeout of 60 s in place of the finder's limit of 30 s. |
+| `requireDataPath` in `test/kernel` | It exempts every file that is opened with `O_RDWR`, also those that still use layouts. |
+| `TestRollbackByOneChangeIsReplayedOrRefused` | It deletes the file `origin`, so it no longer covers a copy of the files. |
+| `TestRevokedWriterRepeatsAnUndoneWrite` | Its former input no longer causes an undo, so it uses another. |
