@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -169,6 +170,7 @@ func (f *File) acquireLock(ctx context.Context, lock Lock, isBlocking bool) erro
 	call, endCall := f.state.beginLockCall(lock.Owner, false)
 	defer endCall()
 	for attempt := 0; ; attempt++ {
+		attemptTime := time.Now()
 		err := f.changeLocks(ctx, call, lock, request, f.undoLock)
 		// GRACE means that a conflicting lock may still be reclaimed.
 		isConflict := errors.Is(err, nfs4.ErrDenied) || errors.Is(err, nfs4.ErrGrace)
@@ -176,7 +178,7 @@ func (f *File) acquireLock(ctx context.Context, lock Lock, isBlocking bool) erro
 		case errors.Is(err, nfs4.ErrDelay):
 			err = nfs4client.WaitBeforeRetry(ctx, attempt)
 		case isConflict && isBlocking:
-			err = call.awaitNotification(ctx)
+			err = call.awaitNotification(ctx, time.Since(attemptTime))
 		default:
 			return translateError(err)
 		}

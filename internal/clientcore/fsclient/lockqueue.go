@@ -8,8 +8,13 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
-// lockPollInterval limits the wait for a notification, which a restart or a broken connection can lose.
-const lockPollInterval = 200 * time.Millisecond
+const (
+	// lockPollInterval limits the wait for a notification, which a restart or a broken connection can lose.
+	lockPollInterval    = 200 * time.Millisecond
+	maxLockPollInterval = 10 * time.Second
+	// lockPollBackoffFactor is the ratio of the poll interval to the latency of an attempt, so that polls cannot saturate the MDS.
+	lockPollBackoffFactor = 200
+)
 
 // lockCall is a call that changes a file's locks, through all its attempts.
 type lockCall struct {
@@ -19,7 +24,8 @@ type lockCall struct {
 	isPoll   bool
 	isQueued bool
 	// queuedAt orders the polls.
-	queuedAt time.Time
+	queuedAt  time.Time
+	startTime time.Time
 	// Each channel has a capacity of 1.
 	notified, admitted chan struct{}
 }
@@ -62,7 +68,7 @@ func (q *lockQueue) admitNext() {
 
 // beginLockCall must be called without the mutex, and so must end.
 func (s *fileState) beginLockCall(ownerID uint64, isUnlock bool) (call *lockCall, end func()) {
-	call = &lockCall{owner: encodeLockOwner(0, ownerID).Owner, isUnlock: isUnlock, notified: make(chan struct{}, 1), admitted: make(chan struct{}, 1)}
+	call = &lockCall{owner: encodeLockOwner(0, ownerID).Owner, isUnlock: isUnlock, startTime: time.Now(), notified: make(chan struct{}, 1), admitted: make(chan struct{}, 1)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.locks.queue.calls = append(s.locks.queue.calls, call)
@@ -105,11 +111,13 @@ func (s *fileState) awaitAdmission(ctx context.Context, call *lockCall) (err err
 	return err
 }
 
-// awaitNotification returns at the first notification since the latest admission, or after lockPollInterval.
-func (c *lockCall) awaitNotification(ctx context.Context) error {
+// awaitNotification returns at the first notification since the latest admission, or after the poll interval.
+// That interval follows latency, the duration of the latest attempt, but at most doubles the age of the call.
+func (c *lockCall) awaitNotification(ctx context.Context, latency time.Duration) error {
+	interval := max(lockPollInterval, min(lockPollBackoffFactor*latency, time.Since(c.startTime), maxLockPollInterval))
 	select {
 	case <-c.notified:
-	case <-time.After(lockPollInterval):
+	case <-time.After(interval):
 	case <-ctx.Done():
 	}
 	return ctx.Err()

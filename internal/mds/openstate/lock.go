@@ -1,7 +1,6 @@
 package openstate
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +19,8 @@ type lockOwner struct {
 	// open is the open that the owner presented last. Closing it releases the locks.
 	open  *open
 	locks rangelock.Set
+	// releaseCount counts the unlocks that have left no lock.
+	releaseCount uint64
 }
 
 // LockRequest describes a LOCK. Locks are advisory, and any open permits both
@@ -72,14 +73,10 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 	if request.LateReclaimer != 0 && !isLockCovered(f.expiredLocks[request.LateReclaimer], request.Lock) {
 		return nfs4.StateID{}, nfs4.ErrReclaimConflict
 	}
-	isRepeated := f.findWaiter(request, owner.name) < len(f.waiters)
 	granted := rangelock.Set{request.Lock}
 	h.usesLocks = true
 	err = t.admitLockWithSize(f, request, owner.name, parent)
-	// A poll that is denied again changes neither the locks nor the queue. Those of a long queue would keep the file locked.
-	if _, isConflict := errors.AsType[*ConflictError](err); !isConflict || !isRepeated || !request.IsBlocking || len(f.waiters) < longQueueLength {
-		defer t.notifyWaiters(f)
-	}
+	defer t.notifyWaiters(f)
 	isAdmitted := err == nil
 	if !isAdmitted && request.IsReclaim {
 		granted, err = f.reduceReclaim(h, request, owner.name)
@@ -231,6 +228,9 @@ func (t *Table) Unlock(client clientstate.Key, id object.FileID, stateID nfs4.St
 		return nfs4.StateID{}, nfs4.ErrNoSpc
 	}
 	owner.locks, h.unlockTime = locks, time.Now()
+	if len(locks) == 0 {
+		owner.releaseCount++
+	}
 	t.saveRecord(f, h)
 	return advanceSequence(&owner.stateID), nil
 }

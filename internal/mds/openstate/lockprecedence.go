@@ -27,25 +27,32 @@ type precedence struct {
 	endTime  time.Time
 	duration time.Duration
 	// blockers is the rest of one generation: the holders of a conflicting lock at the end of the previous generation.
-	blockers []*lockOwner
+	blockers []blocker
 	// generationCount counts the generations that have ended since endTime.
 	generationCount int
 	periodCount     int
 }
 
-// updatePrecedence must follow every change of the locks of f.
+// blocker is a holder with its releaseCount at the start of a generation, which shows a release between two updates.
+type blocker struct {
+	owner        *lockOwner
+	releaseCount uint64
+}
+
+// updatePrecedence must follow the changes of the locks of f.
 func (f *file) updatePrecedence(waiter *lockWaiter) {
 	isBlocker := func(owner *lockOwner) bool {
 		return slices.ContainsFunc(owner.locks, waiter.lock.ConflictsWith)
 	}
 	p := &waiter.precedence
-	if p.blockers = slices.DeleteFunc(p.blockers, func(owner *lockOwner) bool { return !isBlocker(owner) }); len(p.blockers) > 0 {
+	hasReleased := func(b blocker) bool { return b.releaseCount != b.owner.releaseCount || !isBlocker(b.owner) }
+	if p.blockers = slices.DeleteFunc(p.blockers, hasReleased); len(p.blockers) > 0 {
 		return
 	}
 	for _, h := range f.recorded {
 		for _, owner := range h.lockOwners {
 			if isBlocker(owner) && (h.client != waiter.client || owner.name != waiter.owner) {
-				p.blockers = append(p.blockers, owner)
+				p.blockers = append(p.blockers, blocker{owner, owner.releaseCount})
 			}
 		}
 	}

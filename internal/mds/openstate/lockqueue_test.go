@@ -91,3 +91,46 @@ func TestLockQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestLongLockQueue(t *testing.T) {
+	// Client 1 holds byte 0, and the clients up to lastClient wait for it without polling.
+	const lastClient = 1000
+	for name, check := range map[string]func(*testing.T, *queueFixture){
+		"a release probes only the head": func(t *testing.T, f *queueFixture) {
+			require.NoError(t, f.table.ReleaseClient(1))
+			time.Sleep(lockClaimTimeout / 2)
+			synctest.Wait()
+			require.Len(t, f.notified, queueHeadLength)
+			require.False(t, f.tryLock(3, 0, true))
+			require.True(t, f.tryLock(2, 0, true))
+		},
+		"abandoned waiters expire in growing groups": func(t *testing.T, f *queueFixture) {
+			require.NoError(t, f.table.ReleaseClient(1))
+			startTime := time.Now()
+			for !f.tryLock(lastClient, 0, true) {
+				require.Less(t, time.Since(startTime), 5*lockClaimTimeout)
+				time.Sleep(lockClaimTimeout / 5)
+			}
+		},
+		"the last waiter is notified of another range": func(t *testing.T, f *queueFixture) {
+			lock := rangelock.Lock{Range: rangelock.Range{First: 1, Last: 1}, IsExclusive: true}
+			require.True(t, f.requestLock(lastClient+1, lock, true))
+			require.False(t, f.requestLock(lastClient+2, lock, true))
+			require.NoError(t, f.table.ReleaseClient(lastClient+1))
+			time.Sleep(queueBatchDelay)
+			synctest.Wait()
+			require.Contains(t, f.notified, clientstate.Key(lastClient+2))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newQueueFixture(t)
+				for client := clientstate.Key(1); client <= lastClient; client++ {
+					require.Equal(t, client == 1, f.tryLock(client, 0, true))
+				}
+				time.Sleep(2 * lockClaimTimeout)
+				check(t, f)
+			})
+		})
+	}
+}

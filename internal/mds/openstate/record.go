@@ -113,7 +113,7 @@ func (t *Table) saveRecord(f *file, h *holder) {
 		f.recorded = slices.Delete(f.recorded, index, index+1)
 	}
 	if len(h.opens) == 0 {
-		f.waiters = slices.DeleteFunc(f.waiters, func(waiter *lockWaiter) bool { return waiter.client == h.client })
+		f.removeClientWaiters(h.client)
 	}
 	t.notifyWaiters(f)
 }

@@ -119,7 +119,12 @@ type file struct {
 	openCount int
 	// waiters is in the order of arrival. Each belongs to a holder with an open.
 	waiters               []*lockWaiter
+	arrivalIndexByWaiter  map[waiterKey]uint64
+	arrivalCount          uint64
 	isQueueCheckScheduled bool
+	isBatchScheduled      bool
+	// abandonedCount is the number of waiters that have expired since the latest grant to one, less the arrivals, which may be the same ones.
+	abandonedCount int
 	// hadWriter spares a file that is only read the searches of ListOtherWriters and HasOtherReadWriter.
 	hadWriter bool
 	// writerGeneration counts the opens that have gained write access, and the changes of the size without an open.
