@@ -24,6 +24,7 @@ Each group of fixes had regressions that its own tests had missed.
 | Data servers, snapshots and restores | 5 | 5 | |
 | Linux client and rights | 5 | 5 | |
 | Members and export rules | 3 | 2 | `mds/rsync-restore-hides-copied-metadata`, `mds/in-place-copy-hides-old-host` |
+| The late repairs of those regressions | 1 | 1 | `operator/restore-fails-for-audited-directory-below-renamed-quota` fails as in the release, but no longer hides directories. |
 
 ## Tests that the reviews found weaker
 

@@ -12,4 +12,6 @@ replaces a test that required the error. The overload of `history/server-loss-in
 
 **What remains.** The overwrites still fail if an MDS restart interrupts the opener's grant, because the next term does not know how many writes its commits covered.
 
-**Cost.** After a restart, a slow client with unsaved writes delays the other writers of those files by up to 25 s instead of 3 s. RECLAIM_LAYOUT with epoch 0 is new, and a file's record can hold a second absent writer.
+**Cost.** After a restart, a slow client with unsaved writes delays the other writers of those files by up to 25 s instead of 3 s. A bit of the reclaiming OPEN has a new meaning, and a file's record can hold a second absent writer.
+
+**Failed attempt.** The statement was first a RECLAIM_LAYOUT with epoch 0, which failed `TestWiresharkDecodesEveryPacket`. An MDS of the fourth release would refuse a private bit, so it uses a hint that is ignored.

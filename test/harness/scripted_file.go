@@ -78,17 +78,22 @@ func (f *ScriptedFile) mustCall(operation nfs4.Operation) {
 // ReclaimOpen sends OPEN with CLAIM_PREVIOUS.
 func (f *ScriptedFile) ReclaimOpen() {
 	f.cluster.t.Helper()
+	f.reclaimOpen(0)
+}
+
+// DeclareUnsavedWrites repeats ReclaimOpen with that statement.
+func (f *ScriptedFile) DeclareUnsavedWrites() {
+	f.cluster.t.Helper()
+	f.reclaimOpen(nfs4.ShareAccessUnsavedWrites)
+}
+
+func (f *ScriptedFile) reclaimOpen(flags nfs4.ShareAccess) {
+	f.cluster.t.Helper()
 	args := f.client.newOpenArgs()
-	args.Claim = nfs4.ClaimPrevious
+	args.Claim, args.ShareAccess = nfs4.ClaimPrevious, args.ShareAccess|flags
 	var opened nfs4.OpenResult
 	f.mustCall(newOperation(args, &opened))
 	f.openStateID = opened.StateID
-}
-
-// DeclareUnsavedWrites follows ReclaimOpen.
-func (f *ScriptedFile) DeclareUnsavedWrites() {
-	f.cluster.t.Helper()
-	f.mustCall(newOperation(&nfs4.ReclaimLayoutArgs{Epoch: nfs4.UnsavedWritesEpoch}, new(nfs4.ReclaimLayoutResult)))
 }
 
 // TryLock sends one LOCK for a write lock of the whole file.

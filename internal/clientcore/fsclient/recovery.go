@@ -147,13 +147,13 @@ func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
 	if t.method == reopenAsOwner {
 		args.ShareAccess |= nfs4.ShareAccessAsOwner
 	}
+	if t.hasUnsavedWrites {
+		args.ShareAccess |= nfs4.ShareAccessUnsavedWrites
+	}
 	compound.Add(&t.file.state.putFH, nil)
 	compound.Add(&args, &t.result)
 	if t.layout != nil {
 		compound.Add(&t.layout.args, &t.layout.result)
-	}
-	if t.hasUnsavedWrites {
-		compound.Add(&nfs4.ReclaimLayoutArgs{Epoch: nfs4.UnsavedWritesEpoch}, &nfs4.ReclaimLayoutResult{})
 	}
 }
 

@@ -42,14 +42,15 @@ func (m *Manager) ReclaimOpen(client clientstate.Key, file object.FileID) {
 	m.notifyFile(file, func(entry *filestate.Entry) { entry.File.ReclaimOpen(client) })
 }
 
+// RecordUnsavedWrites follows the reclaim of an open whose client has unsaved writes to file.
+func (m *Manager) RecordUnsavedWrites(client clientstate.Key, file object.FileID) {
+	m.notifyFile(file, func(entry *filestate.Entry) { entry.File.RecordUnsavedWrites(client) })
+}
+
 // ReclaimLayout restores the state of a read-write layout from before the restart, and reports whether it did.
 func (m *Manager) ReclaimLayout(client clientstate.Key, file object.FileID, args *nfs4.ReclaimLayoutArgs) (isValid bool) {
 	layoutID := parseStateID(args.StateID)
 	m.notifyFile(file, func(entry *filestate.Entry) {
-		if args.Epoch == nfs4.UnsavedWritesEpoch {
-			entry.File.RecordUnsavedWrites(client)
-			return
-		}
 		isValid = m.checkWriteQuota(entry, client) == nil && entry.File.ReclaimLayout(client, layoutID, args.Epoch)
 		if isValid {
 			layout := m.addLayout(entry, client, layoutID)

@@ -65,6 +65,8 @@ type Layouts interface {
 	RecordStateRecovery(client clientstate.Key, file object.FileID)
 	// ReclaimLayout reports whether a layout stays valid. That requires ReclaimOpen, and precedes CompleteReclaim.
 	ReclaimLayout(client clientstate.Key, file object.FileID, args *nfs4.ReclaimLayoutArgs) bool
+	// RecordUnsavedWrites follows the reclaim of an open whose client has unsaved writes to file.
+	RecordUnsavedWrites(client clientstate.Key, file object.FileID)
 	// ReturnUndeliveredGrant precedes CompleteReclaim for a file whose OPEN and LAYOUTGET were not answered.
 	ReturnUndeliveredGrant(client clientstate.Key, file object.FileID)
 	// CompleteReclaim reports a RECLAIM_COMPLETE, after the client has left grace.

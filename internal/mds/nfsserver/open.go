@@ -90,6 +90,9 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 		c.view.IncludePendingChanges()
 		return nil, err
 	}
+	if o.request.IsReclaim && o.request.Access&openstate.ShareWrite != 0 && args.ShareAccess&nfs4.ShareAccessUnsavedWrites != 0 {
+		c.layouts.RecordUnsavedWrites(c.client, o.request.File)
+	}
 	c.setCurrentFile(o.request.File)
 	c.current.stateID = o.result.StateID
 	c.current.openCause = o.getCause()

@@ -20,6 +20,8 @@ import (
 type movedDirectory struct {
 	id   object.FileID
 	path string
+	// origin is where it was before the restore.
+	origin namespace.Location
 }
 
 // moveAuditRootsBack returns the number of roots of audited trees that have had another path in the tree. It reports each that it cannot move.
@@ -32,13 +34,14 @@ func (r *restoration) moveAuditRootsBack() (movedCount int, _ error) {
 			return 0, err
 		}
 		if len(currentPaths) > 0 && len(targetPaths) > 0 && currentPaths[0] != targetPaths[0] {
-			roots = append(roots, movedDirectory{root, targetPaths[0]})
+			roots = append(roots, movedDirectory{id: root, path: targetPaths[0]})
 		}
 	}
 	// With a temporary name, no root is an ancestor of a path in the snapshot.
-	for _, root := range roots {
+	for index, root := range roots {
 		location, err := r.Namespace.FindLocation(root.id)
 		if err = cmp.Or(err, r.ctx.Err()); err == nil {
+			roots[index].origin = location
 			err = r.renameToTemporary(location)
 		}
 		if err != nil {
@@ -68,10 +71,22 @@ func (r *restoration) moveDirectory(directory movedDirectory) error {
 		return err
 	}
 	if source.Directory != target.Directory {
+		inode, err := r.Namespace.GetInode(directory.id)
+		if err != nil {
+			return err
+		}
 		// Its former ancestors may have hidden its newer files. It gets its attributes once those are gone.
 		if _, err := r.Namespace.SetAttributes(superuser, directory.id, namespace.Attributes{UID: new(uint32), Mode: new(uint32)}, nil); err != nil {
 			return err
 		}
+		moved := namespace.Location{Directory: target.Directory, Name: source.Name}
+		if _, err := r.Namespace.RenameExclusive(superuser, source, moved, nil); err != nil {
+			// A directory cannot leave its quota, so the restore creates another one.
+			_, attributeErr := r.Namespace.SetAttributes(superuser, directory.id, namespace.Attributes{UID: &inode.UID, Mode: &inode.Mode}, nil)
+			_, renameErr := r.Namespace.RenameExclusive(superuser, source, directory.origin, nil)
+			return errors.Join(err, attributeErr, renameErr)
+		}
+		source = moved
 	}
 	if err := r.renameToTemporary(target); err != nil {
 		return err

@@ -22,6 +22,9 @@ const (
 	ShareAccessExecute ShareAccess = 0x04000000
 	// ShareAccessAppend is private, and marks an open with O_APPEND and without O_TRUNC.
 	ShareAccessAppend ShareAccess = 0x00800000
+	// ShareAccessUnsavedWrites states in a reclaim that the client has unsaved writes, for which it will need a grant.
+	// It is the hint OPEN4_SHARE_ACCESS_WANT_PUSH_DELEG_WHEN_UNCONTENDED, which a server without delegations ignores.
+	ShareAccessUnsavedWrites ShareAccess = 0x20000
 )
 
 // ShareDeny is the access that an open denies to other opens.

@@ -13,9 +13,6 @@ type ReclaimLayoutArgs struct {
 	Epoch object.Epoch
 }
 
-// UnsavedWritesEpoch in ReclaimLayoutArgs reclaims no layout. It states that the client has unsaved writes, for which it will need a grant.
-const UnsavedWritesEpoch object.Epoch = 0
-
 // Opcode implements Args.
 func (*ReclaimLayoutArgs) Opcode() Opcode { return OpReclaimLayout }
 
