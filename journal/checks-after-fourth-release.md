@@ -35,3 +35,11 @@ Each group of fixes had regressions that its own tests had missed.
 | `requireDataPath` in `test/kernel` | It exempts every file that is opened with `O_RDWR`, also those that still use layouts. |
 | `TestRollbackByOneChangeIsReplayedOrRefused` | It deletes the file `origin`, so it no longer covers a copy of the files. |
 | `TestRevokedWriterRepeatsAnUndoneWrite` | Its former input no longer causes an undo, so it uses another. |
+
+## Failed runs of the test suite
+
+| Commit | Load average | Failures |
+|---|---|---|
+| aadc4f2a, ended during the kernel tests | About 300 | `TestAccessRulesHoldThroughADataServer` timed out, which was not traced. `TestChangesOfOutvotedMemberAreRecovered` had a race in its setup. |
+| 8d3759ab, the scripts only | 100 to 650 | Three regressions or outdated setups, a [collapse of lock waiters](many-locks-and-waiters.md), and a timeout of `client/concurrent-calls-on-linux-6-1` |
+| 6428ef1b | About 150 | `TestWiresharkDecodesEveryPacket`, [a regression](slow-writer-after-restart.md). `linux/follower-of-large-copy-gets-zeros` read 53 MiB of zeros from a relayed host. That fits [a stalled host](overtaken-relayed-write.md#a-stalled-host), but was not traced. |
