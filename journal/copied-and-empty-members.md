@@ -17,9 +17,28 @@ A majority for every start was not built, because two domains would not start af
 Volume snapshots keep birth times. Their disks equal those after a crash at the time of the snapshot, so no rule can refuse them and serve that crash:
 `mds/dead-witness-confirms-reverted-volume` remains.
 
+That pair of runs needs only the promise that two domains start after a crash of all nodes with one of them down. A start that waits for a majority of the
+witnesses would refuse both.
+
+## Copies into the existing directory
+
 The independent test of this fix found that `rsync` skips the unchanged `origin`, and that `cp -a` into the existing directory keeps its inode:
-`mds/rsync-restore-hides-copied-metadata` and `mds/in-place-copy-hides-old-host` remain. A rule was not tried: in such a copy, the ctime of the last log
-segment differs from its mtime. So it can after a power loss, if the segment is a renamed spare, unless the pool writes and syncs it after the rename.
+`mds/rsync-restore-hides-copied-metadata`, `mds/in-place-copy-hides-old-host`. `cp -r` does the same: `mds/plain-copy-hides-old-metadata`. Each failed 1 of 1 runs before.
+
+| Evidence | Reveals |
+|---|---|
+| The ctime of the segment with the last frame, or of a witness's file, differs from its mtime. A write makes them equal. | `cp -a` and `rsync -a`, also of an earlier release's files |
+| The mtime of `origin` differs from its birth time, to which it was set. | `cp -r` of a member |
+
+The start itself writes to those files, so the result is stored first: `origin` gets an invalid time, and so does the witness's next revision.
+
+A rename also changes only the ctime, and `fdatasync` saves no timestamps. A power loss could therefore have made a reused segment or a new witness file look like a copy.
+Both are touched and synced before their first use. `TestPreparedSegmentHasEqualTimestamps` checks that; no real power loss was tested. A full segment is touched too, or `rsync` would skip it.
+
+Checking every segment was rejected: after a `chown -R`, each start would count as a copy until the log had been compacted.
+
+**What remains.** `cp -r` over a witness's file is not detected, because its record is written all the time and holds no clock. That matters only in the case of
+[two old members](divergent-members.md). `TestWitnessFromInPlaceCopyDoesNotOutvoteCurrentMember` has `cp -a` in that case, and failed before.
 
 ## Empty members
 
@@ -37,5 +56,6 @@ The first script also showed that `status` and `wait` could fail with "the membe
 
 ## Cost
 
-A member whose files were moved to another file system needs a majority of the witnesses for its first start. A new cluster with one
+A member whose files were moved to another file system, or changed by `chown` or `chmod`, needs a majority of the witnesses for its first start.
+A reused segment costs one more sync, outside the commit path. A new cluster with one
 data server host takes no names. The MDS store has a new record. The speed was not measured.

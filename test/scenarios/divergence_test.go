@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,18 +15,22 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
-// revertDisk is restoreDisk as a snapshot of the volume does it: the files of a witness keep their inodes.
-func (c *cluster) revertDisk(name, imageDirectory string) {
+func (c *cluster) findWitnessFile(name string) string {
 	paths, err := filepath.Glob(filepath.Join(c.getNode(name).Directory, "witness-*.tail"))
 	require.NoError(c.t, err)
 	require.Len(c.t, paths, 1)
-	keptPath := c.getNode(name).Directory + ".tail"
-	require.NoError(c.t, os.Rename(paths[0], keptPath))
+	return paths[0]
+}
+
+// revertDisk is restoreDisk as a snapshot of the volume does it: the files of a witness keep their inodes, and their ctimes equal their mtimes.
+func (c *cluster) revertDisk(name, imageDirectory string) {
+	path, keptPath := c.findWitnessFile(name), c.getNode(name).Directory+".tail"
+	require.NoError(c.t, os.Rename(path, keptPath))
 	c.restoreDisk(name, imageDirectory)
-	content, err := os.ReadFile(paths[0])
+	content, err := os.ReadFile(path)
 	require.NoError(c.t, err)
-	require.NoError(c.t, os.WriteFile(keptPath, content, 0))
-	require.NoError(c.t, os.Rename(keptPath, paths[0]))
+	require.NoError(c.t, os.Rename(keptPath, path))
+	require.NoError(c.t, os.WriteFile(path, content, 0))
 }
 
 // startWithOldMajority has three hosts with one member and one data server each. Host 2 is down while the
@@ -49,7 +54,18 @@ func startWithOldMajority(t *testing.T, restoreWitness func(c *cluster, name, im
 }
 
 func TestHostFromFileCopyDoesNotOutvoteCurrentMember(t *testing.T) {
-	c, saved := startWithOldMajority(t, (*cluster).restoreDisk)
+	requireNoServiceByOldMajority(t, (*cluster).restoreDisk)
+}
+
+func TestWitnessFromInPlaceCopyDoesNotOutvoteCurrentMember(t *testing.T) {
+	requireNoServiceByOldMajority(t, func(c *cluster, name, imageDirectory string) {
+		c.revertDisk(name, imageDirectory)
+		require.NoError(t, os.Chtimes(c.findWitnessFile(name), time.Time{}, time.Now().Add(-time.Minute))) // As cp -a does.
+	})
+}
+
+func requireNoServiceByOldMajority(t *testing.T, restoreWitness func(c *cluster, name, imageDirectory string)) {
+	c, saved := startWithOldMajority(t, restoreWitness)
 	require.NotEmpty(t, c.GetDiagnosticStatus().WaitReason)
 	c.startNodes("mds0", "ds0")
 	require.NoError(t, c.Admin().EvictClient(c.newContext(), "observer"))

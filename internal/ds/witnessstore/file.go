@@ -110,6 +110,19 @@ func (f *recordFile) writeRevision(latest revision) error {
 	return nil
 }
 
+// detectOverwrite reveals a copy that has kept the inode and preserved the mtime. Each later write stores the result.
+func (f *recordFile) detectOverwrite() error {
+	switch {
+	case !durabledir.HasChangeAfterWrite(f.opened):
+	case f.latest.birthTime != 0:
+		f.latest.birthTime = durabledir.InvalidBirthTime
+	default:
+		// No leader has written since the rename that created the file. The sync of a revision saves no timestamps.
+		return errors.Join(durabledir.TouchFile(f.opened), f.opened.Sync())
+	}
+	return nil
+}
+
 func (s *Store) getPath(directory string, lineageID uint64) string {
 	return s.fileSystem.PathJoin(directory, fmt.Sprintf(legacyNameFormat+nameSuffix, lineageID))
 }
@@ -168,6 +181,9 @@ func (s *Store) loadFile(path string) (_ *recordFile, err error) {
 	if err == nil {
 		// An earlier process may have been killed before its syncs.
 		err = errors.Join(file.opened.SyncData(), durabledir.Sync(s.fileSystem, s.directory))
+	}
+	if err == nil {
+		err = file.detectOverwrite()
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.opened.Close())

@@ -11,12 +11,22 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
 
-// originFileName names a file that holds its own birth time, and so reveals a copy of the member's files.
+// originFileName names a file that has its own birth time as its content and as its mtime. It reveals
+// a copy of the member's files that creates them, and one that overwrites them without preserving their mtimes.
 const originFileName = "origin"
+
+// detectLogCopy reveals a copy that has replaced or overwritten lastSegment and preserved its mtime.
+// It must precede the first write to that file, which removes the evidence.
+func (c *Config) detectLogCopy(lastSegment vfs.File) {
+	if c.CallWitness != nil && durabledir.HasChangeAfterWrite(lastSegment) {
+		c.isDirectoryCopy = true
+		c.writeOrigin(func(vfs.File) int64 { return durabledir.InvalidBirthTime })
+	}
+}
 
 // loadOrigin sets isDirectoryCopy, and marks a directory that has no valid mark. Only the witnesses can confirm a copy.
 func (c *Config) loadOrigin() error {
-	if c.CallWitness == nil {
+	if c.CallWitness == nil || c.isDirectoryCopy {
 		return nil
 	}
 	file, err := c.FileSystem.Open(c.getOriginPath())
@@ -29,20 +39,28 @@ func (c *Config) loadOrigin() error {
 	defer file.Close()
 	var storedTime int64
 	if _, err := fmt.Fscan(file, &storedTime); err != nil {
-		c.markOriginal() // A crash has interrupted it.
+		c.markOriginal() // It is damaged.
 	}
-	c.isDirectoryCopy = storedTime != 0 && storedTime != durabledir.ReadBirthTime(file)
+	c.isDirectoryCopy = storedTime != 0 && (storedTime != durabledir.ReadBirthTime(file) || storedTime != durabledir.ReadModifyTime(file))
 	return nil
 }
 
 func (c *Config) getOriginPath() string { return c.FileSystem.PathJoin(c.Directory, originFileName) }
 
-// markOriginal only logs a failure, because a member with a full disk must start.
-func (c *Config) markOriginal() {
-	file, err := c.FileSystem.Create(c.getOriginPath(), vfs.WriteCategoryUnspecified)
+func (c *Config) markOriginal() { c.writeOrigin(durabledir.ReadBirthTime) }
+
+// writeOrigin only logs a failure, because a member with a full disk must start.
+// It renames a complete file, so a crash leaves none that looks like a copy.
+func (c *Config) writeOrigin(getBirthTime func(vfs.File) int64) {
+	temporaryPath := c.getOriginPath() + ".tmp"
+	file, err := c.FileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_, err = fmt.Fprintln(file, durabledir.ReadBirthTime(file))
-		err = errors.Join(err, file.Sync(), file.Close())
+		birthTime := getBirthTime(file)
+		_, err = fmt.Fprintln(file, birthTime)
+		err = errors.Join(err, durabledir.SetModifyTime(file, birthTime), file.Sync(), file.Close())
+	}
+	if err == nil {
+		err = errors.Join(c.FileSystem.Rename(temporaryPath, c.getOriginPath()), durabledir.Sync(c.FileSystem, c.Directory))
 	}
 	if err != nil {
 		c.Logger.Warn("cannot store the birth time of the member's files", "error", err)

@@ -7,7 +7,10 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
 
 // maxSegmentCount limits the segments that are kept for a follower that is catching up.
@@ -32,18 +35,23 @@ type raftLog struct {
 
 // openRaftLog recovers the log in logDirectory, or creates an empty one.
 func openRaftLog(logDirectory directory, segmentBytes int) (*raftLog, error) {
+	return openInspectedRaftLog(logDirectory, segmentBytes, func(vfs.File) {})
+}
+
+// openInspectedRaftLog is openRaftLog, and passes the segment with the last frame to inspect before it writes to that file.
+func openInspectedRaftLog(logDirectory directory, segmentBytes int, inspect func(vfs.File)) (*raftLog, error) {
 	l := &raftLog{pool: segmentPool{
 		directory: logDirectory, segmentBytes: segmentBytes,
 		requests: newMailbox[segmentRequest](), prepared: make(chan uint64, 1),
 	}}
 	l.pool.maxFileCount.Store(maxSegmentCount + maxSpareCount)
-	if err := l.recoverSegments(); err != nil {
+	if err := l.recoverSegments(inspect); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", logDirectory.path, err), l.close())
 	}
 	return l, nil
 }
 
-func (l *raftLog) recoverSegments() error {
+func (l *raftLog) recoverSegments(inspect func(vfs.File)) error {
 	logDirectory := l.pool.directory
 	if err := logDirectory.createDurably(); err != nil {
 		return err
@@ -94,6 +102,15 @@ func (l *raftLog) recoverSegments() error {
 	}
 	if logDirectory.isReadOnly() {
 		return nil
+	}
+	if lastFrame != nil {
+		inspect(l.getLastSegment().file)
+	}
+	if l.isNextRequested {
+		// A crash may have interrupted its preparation.
+		if err := l.pool.touchSegment(l.getLastSegment().number + 1); err != nil {
+			return err
+		}
 	}
 	// The last frame may exist only in the page cache, and after a failed sync its pages are
 	// clean, so it is written again.
@@ -192,6 +209,10 @@ func (l *raftLog) rotateSegment(ctx context.Context) error {
 	l.requestNextSegment()
 	select {
 	case number := <-l.pool.prepared:
+		// Otherwise rsync would skip this segment when it restores an image in which it has the last frame.
+		if err := durabledir.TouchFile(l.getLastSegment().file); err != nil {
+			return err
+		}
 		next, err := openSegment(l.pool.directory, number)
 		if err != nil {
 			return err

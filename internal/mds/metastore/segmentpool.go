@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
 
 const maxSpareCount = 8
@@ -106,7 +108,10 @@ func (p *segmentPool) createSegment(number uint64) error {
 	if len(p.spareNumbers) > 0 {
 		sparePath := p.directory.getNumberedPath(sparePrefix, p.spareNumbers[0])
 		p.spareNumbers = p.spareNumbers[1:]
-		return p.directory.fileSystem.Rename(sparePath, path)
+		if err := p.directory.fileSystem.Rename(sparePath, path); err != nil {
+			return err
+		}
+		return p.touchSegment(number)
 	}
 	file, err := p.directory.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -123,4 +128,14 @@ func (p *segmentPool) createSegment(number uint64) error {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
+}
+
+// touchSegment durably undoes the effect of a rename on the ctime. The sync of a frame saves
+// no timestamps, so after a power loss the segment would look like a copy to detectLogCopy.
+func (p *segmentPool) touchSegment(number uint64) error {
+	renamed, err := openSegment(p.directory, number)
+	if err != nil {
+		return err
+	}
+	return errors.Join(durabledir.TouchFile(renamed.file), renamed.file.Sync(), renamed.file.Close())
 }

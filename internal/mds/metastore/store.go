@@ -88,7 +88,7 @@ func (s *Store) recoverState() (state memberState, err error) {
 	if s.lock, err = root.acquireLock(); err != nil {
 		return state, err
 	}
-	if s.log, err = openRaftLog(root.getChild(logDirectoryName), s.config.tuning.segmentBytes); err != nil {
+	if s.log, err = openInspectedRaftLog(root.getChild(logDirectoryName), s.config.tuning.segmentBytes, s.config.detectLogCopy); err != nil {
 		return state, err
 	}
 	if err := s.shrinkLog(); err != nil {

@@ -5,6 +5,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// InvalidBirthTime differs from every result of ReadBirthTime.
+const InvalidBirthTime = -1
+
 // ReadBirthTime returns the creation time of file in nanoseconds, which no copy preserves. It is 0 if unknown.
 func ReadBirthTime(file vfs.File) int64 {
 	var status unix.Statx_t
