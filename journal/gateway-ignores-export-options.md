@@ -6,9 +6,12 @@
 
 **Cause.** A gateway only filters connections, but its flag had the syntax and the help of the MDS's.
 
-**Fix.** It refuses to start with `ro` or `path=`, and its help and the manual say that the cluster's rules decide the rights.
+**Fix.** It refuses to start with `ro` or `path=`. It forwards the clients of a rule without `no-root-squash` over a second protocol name, for which the leader squashes root.
+An older leader refuses that name, so the squash is never dropped. The first fix added no squash, to spare gateways that list only networks; those now need an upgrade step.
 
-**Rejected.** Passing the options to the leader. The leader revokes open files when a host's rule narrows, and would not learn of a changed gateway setting.
-Squashing root for each rule without `no-root-squash` would also break every gateway that lists only networks, as the manual advises. So such a rule still adds no squash.
+**Rejected.** Passing `ro` and `path=` to the leader. It revokes open files when a host's rule narrows, and would not learn of a changed gateway setting. For the same
+reason, a gateway's new root squash ends no open file.
 
-**Test.** `access/gateway-ignores-export-options`.
+**Cost.** One protocol name, and a second connection to the leader for a gateway with both kinds of rule. Not measured.
+
+**Tests.** `access/gateway-ignores-export-options` and `access/gateway-rule-adds-no-root-squash`.

@@ -28,7 +28,7 @@ func newGatewayCommand(global *globalFlags) *cobra.Command {
 		Long: `Forward NFS clients to the active metadata server until SIGINT or SIGTERM.
 
 A gateway stores nothing. It joins the packets of many clients, for members whose network limits the packet rate.
-Give clients the gateways as --mds-address. The cluster's export rules apply, and --export can only refuse more clients.`,
+Give clients the gateways as --mds-address. The cluster's export rules apply, and --export can only refuse more clients or squash root.`,
 		Example: `  mirrorfs gateway --key-file cluster.key --admin-address 192.0.2.1:7401 \
     --nfs-listen 192.0.2.20:2049`,
 		Args:   cobra.NoArgs,
@@ -36,8 +36,8 @@ Give clients the gateways as --mds-address. The cluster's export rules apply, an
 		RunE:   func(command *cobra.Command, _ []string) error { return options.runServer(command.Context(), global) },
 	}
 	options.register(command.Flags(), "127.0.0.1:2049")
-	command.Flags().Var(&options.exports, "export", "forward only the clients in `NETWORK[,tls][,insecure]`; repeatable; "+
-		"the cluster's rules decide their rights, root squash included (default all that the cluster admits)")
+	command.Flags().Var(&options.exports, "export", "forward only the clients in `NETWORK[,tls][,insecure][,no-root-squash]`; repeatable; "+
+		"the cluster's rules apply too (default all that the cluster admits)")
 	return command
 }
 
@@ -50,7 +50,7 @@ func (f *gatewayFlags) runServer(ctx context.Context, global *globalFlags) (err 
 	}
 	for _, rule := range f.exports.rules {
 		if rule.IsReadOnly || rule.Path != "" {
-			return fmt.Errorf("--export %s: a gateway cannot enforce ro or path, expected only tls and insecure; give the cluster that rule with \"mirrorfs export add\"", rule)
+			return fmt.Errorf("--export %s: a gateway cannot enforce ro or path, expected only tls, insecure and no-root-squash; give the cluster that rule with \"mirrorfs export add\"", rule)
 		}
 	}
 	config := mds.GatewayConfig{

@@ -24,7 +24,7 @@ func (n *node) acceptTLS(ctx context.Context, connection net.Conn) (*tls.Conn, e
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		// An operator's client may offer other protocols, which must not end the handshake.
 		selected := n.config.Key.ServerTLSConfig()
-		for _, protocol := range []string{proxy.ServerProtocol, proxy.MemberProtocol, proxy.GatewayProtocol, proxy.AnnouncementProtocol} {
+		for _, protocol := range []string{proxy.ServerProtocol, proxy.MemberProtocol, proxy.GatewayProtocol, proxy.SquashingGatewayProtocol, proxy.AnnouncementProtocol} {
 			if slices.Contains(hello.SupportedProtos, protocol) {
 				selected.NextProtos = []string{protocol}
 			}
@@ -73,7 +73,8 @@ func (n *node) serveForwarder(s *service, forwarder *tls.Conn, protocol string) 
 				connection.Close()
 				return
 			}
-			s.serveNFS(client, access, permit, protocol != proxy.GatewayProtocol)
+			access.TrustsRoot = access.TrustsRoot && protocol != proxy.SquashingGatewayProtocol
+			s.serveNFS(client, access, permit, protocol == proxy.ServerProtocol || protocol == proxy.MemberProtocol)
 		})
 	})
 }

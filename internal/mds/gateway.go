@@ -23,7 +23,7 @@ type GatewayConfig struct {
 	// AdminAddresses has the operator address of each member.
 	AdminAddresses []string
 	NFSListener    net.Listener
-	// Exports, if not nil, must admit a client in addition to the rules of the leader.
+	// Exports, if not nil, must admit a client in addition to the rules of the leader. Root is squashed unless both trust it.
 	Exports                export.Rules
 	MaxHostConnectionCount int
 	Monitoring             *monitoring.Endpoint
@@ -37,6 +37,8 @@ type gateway struct {
 	port      *nfsPort
 	filter    export.Rules
 	forwarder *proxy.Forwarder
+	// squashingForwarder serves the clients whose rule in filter does not trust root.
+	squashingForwarder *proxy.Forwarder
 }
 
 // RunGateway serves until ctx ends, and closes the listener.
@@ -47,6 +49,7 @@ func RunGateway(ctx context.Context, config GatewayConfig) {
 		filter:    config.Exports,
 		forwarder: proxy.NewForwarder(proxy.Config{Key: config.Key, AdminAddresses: addresslist.New(config.AdminAddresses), Logger: logger}, proxy.GatewayProtocol),
 	}
+	g.squashingForwarder = g.forwarder.CopyWithProtocol(proxy.SquashingGatewayProtocol)
 	g.port.route = g.routeConnection
 	defer config.Monitoring.Register(g)()
 	var tasks sync.WaitGroup
@@ -56,16 +59,21 @@ func RunGateway(ctx context.Context, config GatewayConfig) {
 }
 
 func (g *gateway) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
+	forwarder := g.forwarder
 	if g.filter != nil {
 		isPrivileged, privilegeErr := proxy.IsClientPrivileged(connection)
 		// After a probe, the leader accepts nothing but a handshake with a valid certificate.
 		client := export.Connection{Address: connection.RemoteAddr(), IsPrivileged: isPrivileged, IsEncrypted: rpc.StartsWithTLSProbe(ctx, connection)}
-		if _, refusal := g.filter.FindAccess(client); refusal != nil {
+		access, refusal := g.filter.FindAccess(client)
+		if refusal != nil {
 			g.port.refuseClient(ctx, connection, permit, refusal, privilegeErr)
 			return
 		}
+		if !access.TrustsRoot {
+			forwarder = g.squashingForwarder
+		}
 	}
-	g.forwarder.ServeConnection(ctx, connection, permit)
+	forwarder.ServeConnection(ctx, connection, permit)
 }
 
 // CheckReadiness implements monitoring.Component.

@@ -142,7 +142,7 @@ func (n *node) serveKeyHolder(termCtx context.Context, stream *tls.Conn) {
 	}
 	switch s := n.awaitService(termCtx, stream.NetConn()); {
 	case s == nil:
-	case protocol == proxy.ServerProtocol, protocol == proxy.MemberProtocol, protocol == proxy.GatewayProtocol:
+	case protocol == proxy.ServerProtocol, protocol == proxy.MemberProtocol, protocol == proxy.GatewayProtocol, protocol == proxy.SquashingGatewayProtocol:
 		n.serveForwarder(s, stream, protocol)
 	default:
 		s.operator.serveConnection(stream)

@@ -57,7 +57,7 @@ func TestTLSRuleAndRevocationApplyOnEveryRoute(t *testing.T) {
 	s := startSite(t, 3)
 	s.startTwoDataServers()
 	gatewayAddress := net.JoinHostPort("127.0.1.9", reservePort(t))
-	s.startServer("gateway", "--nfs-listen", gatewayAddress, "--export", trustedHost+",tls")
+	s.startServer("gateway", "--nfs-listen", gatewayAddress, "--export", trustedHost+",no-root-squash,tls")
 	require.ErrorIs(t, s.dialFrom(trustedHost, gatewayAddress), client.ErrNotAdmitted, "the gateway's own rule")
 
 	ctx, certificatePath := s.newContext(), s.addHost("node1")

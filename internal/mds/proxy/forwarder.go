@@ -32,6 +32,11 @@ func NewForwarder(config Config, protocol string) *Forwarder {
 	return &Forwarder{config: config, dial: NewStreamDialer(config.Key, protocol), tracker: newLeaderTracker(config.Logger)}
 }
 
+// CopyWithProtocol returns a Forwarder of protocol that shares the leader of f. Only one of them needs FollowMembers.
+func (f *Forwarder) CopyWithProtocol(protocol string) *Forwarder {
+	return &Forwarder{config: f.config, dial: NewStreamDialer(f.config.Key, protocol), tracker: f.tracker}
+}
+
 // FollowMembers receives the announcements of leaders until ctx ends.
 func (f *Forwarder) FollowMembers(ctx context.Context) {
 	for ctx.Err() == nil {

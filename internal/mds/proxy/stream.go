@@ -33,6 +33,8 @@ const (
 	MemberProtocol = "mirrorfs-nfs-member-forward/1"
 	// GatewayProtocol differs from it in that its clients get no advice: the operator has chosen their route.
 	GatewayProtocol = "mirrorfs-nfs-forward/2"
+	// SquashingGatewayProtocol also makes the leader squash root, whatever its own rule says.
+	SquashingGatewayProtocol = "mirrorfs-nfs-squashing-forward/1"
 )
 
 // forwardTimeout ends the shared connection to the leader if its data stays
