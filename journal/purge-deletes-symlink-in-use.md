@@ -8,7 +8,15 @@
 
 **Fix.** `--unaccessed-for` matches only regular files and directories. Recording READLINK would not do, because kernels cache the target. Unused links now stay.
 
-**Still open.** A file that `cp -a` has just staged has old times too. Only its ctime or a birth time could tell, and inodes have no birth time. Counting the ctime
-would change the documented meaning of the flag, which a test compares with `find -atime`, and the purge of one hard link would renew the others. Neither was built.
+**Staged copies.** A file that `cp -a` has just staged has old times too. With `--unaccessed-for`, `--delete` now skips a match whose ctime is within the duration. The
+match itself still equals that of `find -atime`. The deletion of one hard link renews the ctime, so the walk remembers the version of each old file with several links.
 
-**Tests.** `operator/purge-deletes-symlink-in-use`; `operator/purge-takes-staged-copy` is an expected failure.
+| Rejected | Why |
+|---|---|
+| A birth time | It changes the inode's format, and misses a file that `mv` or `ln` has staged. |
+| Ignoring an atime that the creator's open sets | Python's `shutil.copy2` sets it after the close. |
+| A new flag | The documented command would stay unsafe. |
+
+**Cost.** `chown -R`, or the removal of another link, postpones a file's purge by the duration. `touch -d` no longer makes a file old enough.
+
+**Tests.** `operator/purge-deletes-symlink-in-use` and `operator/purge-takes-staged-copy`.

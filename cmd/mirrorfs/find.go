@@ -136,8 +136,8 @@ func (p *matchPrinter) finishOutput(hasDeleted bool) error {
 	case p.isJSON:
 		fmt.Fprintln(p.output, "]")
 	case hasDeleted:
-		fmt.Fprintf(p.errorOutput, "Moved %s to the trash. Skipped: %d open, %d changed, %d missing.\n",
-			formatCount(counts[admin.FileDeleted], "file"), counts[admin.FileOpen], counts[admin.FileChanged], counts[admin.FileMissing])
+		fmt.Fprintf(p.errorOutput, "Moved %s to the trash. Skipped: %d open, %d changed, %d missing, %d recent.\n",
+			formatCount(counts[admin.FileDeleted], "file"), counts[admin.FileOpen], counts[admin.FileChanged], counts[admin.FileMissing], counts[admin.FileRecent])
 	}
 	err := p.output.Flush()
 	if failureCount := p.countByOutcome[admin.DeletionFailed]; failureCount > 0 {

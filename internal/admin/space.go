@@ -79,6 +79,10 @@ type TreeEntry struct {
 	Size       uint64 `json:"size,omitempty"`
 	ModifyTime int64  `json:"mtime,omitempty"`
 	IsMatch    bool   `json:"match,omitempty"`
+	// IsRecent means that the ctime is within FileFilter.UnaccessedFor, as for a new copy that has kept an old atime.
+	IsRecent bool `json:"recent,omitempty"`
+	// HasOtherLinks is set only with FileFilter.UnaccessedFor.
+	HasOtherLinks bool `json:"linked,omitempty"`
 }
 
 // FileVersion differs after each change of a file, except the removal of one of its links.
@@ -104,6 +108,8 @@ const (
 	FileOpen DeletionOutcome = "open"
 	// FileChanged includes a path that now leads to another file.
 	FileChanged DeletionOutcome = "changed"
+	// FileRecent is the outcome for TreeEntry.IsRecent, which needs no call.
+	FileRecent DeletionOutcome = "recent"
 	// FileMissing is also the outcome for a deleted file in a call that is repeated after a lost reply.
 	FileMissing    DeletionOutcome = "missing"
 	DeletionFailed DeletionOutcome = "failed"

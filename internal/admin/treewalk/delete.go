@@ -17,10 +17,22 @@ const (
 	gracePollInterval    = 200 * time.Millisecond
 )
 
-// DeleteMatches moves each of matches that is no directory to the trash, unless it is open or has changed. It passes them
+// DeleteMatches moves each of matches that is no directory to the trash, unless it is recent, open or has changed. It passes them
 // to report with their results, and overwrites matches. It waits for the end of a grace period, until which opens are unknown.
 func DeleteMatches(ctx context.Context, backend admin.Space, matches []Match, report func([]Match) error) error {
-	for matches = slices.DeleteFunc(matches, func(match Match) bool { return match.Type.IsDir() }); len(matches) > 0; {
+	var recent []Match
+	for _, match := range matches {
+		if match.IsRecent {
+			match.Outcome = admin.FileRecent
+			recent = append(recent, match)
+		}
+	}
+	if len(recent) > 0 {
+		if err := report(recent); err != nil {
+			return err
+		}
+	}
+	for matches = slices.DeleteFunc(matches, func(match Match) bool { return match.Type.IsDir() || match.IsRecent }); len(matches) > 0; {
 		var files []admin.FoundFile
 		for pathBytes := 0; len(files) < min(len(matches), maxDeletionCount) && pathBytes < maxDeletionPathBytes; {
 			match := &matches[len(files)]

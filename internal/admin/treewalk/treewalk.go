@@ -111,12 +111,19 @@ type Match struct {
 func FindFiles(ctx context.Context, backend admin.Space, treePath string, filter admin.FileFilter, visit func([]Match) error) error {
 	pathByDirectory := map[object.FileID]*linkedpath.Path{0: linkedpath.New(path.Dir(path.Clean(treePath)))}
 	var matches []Match
+	// The deletion of one link by visit renews the ctime, which must not make the other links recent.
+	oldLinkedFiles := map[admin.FileVersion]struct{}{}
 	return walkPages(ctx, backend, admin.TreeQuery{Path: []byte(treePath), Filter: &filter}, func(page *admin.TreePage) error {
 		matches = matches[:0]
 		for _, entry := range page.Entries {
 			entryPath := pathByDirectory[entry.Directory].Join(string(entry.Name))
 			if entry.Type.IsDir() {
 				pathByDirectory[entry.ID] = entryPath
+			}
+			if _, isOld := oldLinkedFiles[entry.FileVersion]; isOld {
+				entry.IsRecent = false
+			} else if entry.HasOtherLinks && !entry.IsRecent {
+				oldLinkedFiles[entry.FileVersion] = struct{}{}
 			}
 			if entry.IsMatch {
 				matches = append(matches, Match{TreeEntry: entry, Path: path.Clean(entryPath.String())})

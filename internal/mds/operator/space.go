@@ -96,6 +96,9 @@ func (p *treePageBuilder) addFile(location namespace.Location, inode *namespace.
 		}
 		entry.Directory, entry.Name = location.Directory, []byte(location.Name)
 		entry.FileVersion, entry.ModifyTime = admin.FileVersion(inode.GetVersion()), inode.ModifyTime
+		if p.filter.UnaccessedFor != nil && !isDirectory {
+			entry.IsRecent, entry.HasOtherLinks = p.getLeastAge(inode.ChangeTime) < *p.filter.UnaccessedFor, inode.LinkCount > 1
+		}
 	case !isDirectory && inode.LinkCount == 1:
 		p.page.UsageByUID[inode.UID] = p.page.UsageByUID[inode.UID].Add(admin.QuotaAmount{Bytes: entry.Size, FileCount: 1})
 		return
