@@ -195,6 +195,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A timeout deleted a file that an expired open kept](timed-out-mirrors-delete-kept-file.md)
 - [A commit that was repeated after two restarts gave `ErrDataLost`](two-restarts-give-data-lost.md)
 - [Waiting requests took all of a client's slots, and its accepted writes were discarded](waiting-requests-fill-slots.md)
+- [An expired lease or a new export rule took the rights of open files](expired-opens-keep-rights.md)
 
 </details>
 

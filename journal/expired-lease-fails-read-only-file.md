@@ -8,7 +8,6 @@ mount's root, was squashed. Local clusters do not squash root, which hid that.
 **Fix.** A third attempt sets the private bit `ShareAccessAsOwner`, with which the file's owner passes the check. The owner could change
 the mode anyway. The first two attempts are unchanged, so only a reopen that would have failed costs a request.
 
-**Not fixed.** Another user whose rights were removed since the open still gets `EACCES`. The server has no record of the old open,
-and accepting the client's word would bypass root squash. `access/expired-lease-fails-writer-that-lost-rights` is its expected failure.
+Other users [keep their rights by a record](expired-opens-keep-rights.md).
 
 **Test.** `access/expired-lease-fails-read-only-file` passed 2 runs of 2; it failed in its finder's runs at 573aadc.

@@ -89,7 +89,7 @@ func (c *compound) checkReachable(inode *namespace.Inode) error {
 		return c.checkDirectoryInSubtree(inode.ID)
 	}
 	err := c.checkInSubtree(inode.ID)
-	if err != nil && inode.Type == namespace.TypeRegular && (c.opens.GetAccess(c.client, inode.ID) != 0 || c.getReclaimableAccess(inode.ID) != 0) {
+	if err != nil && inode.Type == namespace.TypeRegular && (c.opens.GetAccess(c.client, inode.ID) != 0 || c.getReclaimableAccess(inode.ID)|c.getExpiredConfinedAccess(inode.ID) != 0) {
 		return nil
 	}
 	return err
@@ -102,6 +102,11 @@ func (c *compound) getReclaimableAccess(file object.FileID) openstate.Share {
 		return openstate.ShareBoth
 	}
 	return c.opens.GetConfinedAccess(c.client, file, c.peer.access.Path)
+}
+
+// getExpiredConfinedAccess returns the access to file that the client had outside its subtree when its lease or its rule ended.
+func (c *compound) getExpiredConfinedAccess(file object.FileID) openstate.Share {
+	return c.opens.GetExpiredConfinedAccess(file, c.sessions.GetOwnerID(c.client), c.peer.access.Path)
 }
 
 // watchBoundary makes a rename that takes a directory out of the subtree discard the client's whole
@@ -130,7 +135,9 @@ func (c *compound) checkConfinement(arguments nfs4.Args) error {
 			requested &^= c.getReclaimableAccess(c.current.file)
 		}
 		if args.Claim != nfs4.ClaimNull && c.current.isSet && requested&^c.opens.GetAccess(c.client, c.current.file) != 0 {
-			return c.checkInSubtree(c.current.file)
+			if err := c.checkInSubtree(c.current.file); err != nil && requested&^c.getExpiredConfinedAccess(c.current.file) != 0 {
+				return err
+			}
 		}
 	case *nfs4.WriteArgs, *nfs4.AllocateArgs, *nfs4.CloneArgs, *nfs4.SetAttrArgs, *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
 		if c.current.isSet && c.opens.GetAccess(c.client, c.current.file)&openstate.ShareWrite == 0 {

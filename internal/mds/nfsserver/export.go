@@ -51,6 +51,13 @@ func (c *compound) completeGroups() {
 	}
 }
 
+// mayUseRootRights reports whether root squash could reduce the rights of the caller.
+func (c *compound) mayUseRootRights() bool {
+	caller := &c.credentials
+	return c.peer.access.TrustsRoot && (caller.UID == 0 || caller.GID == 0 || slices.Contains(caller.Groups, 0) ||
+		caller.Capabilities != nil || caller.HiddenGroups == namespace.AnyHiddenGroups)
+}
+
 func squashID(id uint32) uint32 {
 	if id == 0 {
 		return nobodyID

@@ -51,7 +51,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	}
 	o := opening{compound: c, args: args, result: newOpenResult(args)}
 	o.request = openstate.OpenRequest{Client: c.client, UID: c.principal, Owner: args.Owner.Owner, IsReclaim: args.Claim == nfs4.ClaimPrevious}
-	o.request.SubtreePath = c.peer.access.Path
+	o.request.SubtreePath, o.request.MayNeedRoot = c.peer.access.Path, c.mayUseRootRights()
 	o.request.IsExecution = args.ShareAccess&nfs4.ShareAccessExecute != 0
 	o.request.HasUniqueOwner = c.profile == clientstate.NativeProfile
 	o.request.IsAppender = args.ShareAccess&nfs4.ShareAccessAppend != 0
@@ -141,6 +141,8 @@ func (o *opening) openByHandle(file object.FileID) error {
 	if err != nil {
 		return err
 	}
+	// A restored open skips the permission check, so the caller's identity says nothing about its rights.
+	o.request.MayNeedRoot = o.request.MayNeedRoot || o.peer.access.TrustsRoot && o.request.IsReclaim && o.request.Access&^getUnprivilegedAccess(&inode) != 0
 	o.request.IsRecovery = !o.request.IsReclaim && o.isCachedByLinux(&inode) && !o.isSystemCall()
 	if o.isReopen = o.request.IsRecovery && o.opens.IsRequestedReopen(o.request, file); o.isReopen {
 		return o.registerOpen(file, nil)
@@ -152,8 +154,7 @@ func (o *opening) openByHandle(file object.FileID) error {
 			return nfs4.ErrStale
 		}
 		err = o.checkOpenable(&inode)
-		// The owner could change the mode, so this grants no new right.
-		if errors.Is(err, syscall.EACCES) && (restoresExpiredOpen || o.args.ShareAccess&nfs4.ShareAccessAsOwner != 0) && o.credentials.UID == inode.UID {
+		if errors.Is(err, syscall.EACCES) && (restoresExpiredOpen || o.args.ShareAccess&nfs4.ShareAccessAsOwner != 0) && o.mayRestoreOpen(&inode) {
 			err = nil
 		}
 	} else if err = checkRegularFile(&inode); err == nil {
@@ -169,6 +170,19 @@ func (o *opening) openByHandle(file object.FileID) error {
 		}
 	}
 	return err
+}
+
+// mayRestoreOpen reports whether the caller may replace a lost open whatever the mode of inode: it has
+// had that open, or is the owner, who could change the mode.
+func (o *opening) mayRestoreOpen(inode *namespace.Inode) bool {
+	getExpiredAccess := func(trustsRoot bool) openstate.Share {
+		return o.opens.GetExpiredAccess(inode.ID, o.sessions.GetOwnerID(o.client), o.principal, trustsRoot)
+	}
+	if o.credentials.UID == inode.UID || o.request.Access&^getExpiredAccess(false) == 0 {
+		return true
+	}
+	o.request.MayNeedRoot = true
+	return o.peer.access.TrustsRoot && o.request.Access&^getExpiredAccess(true) == 0
 }
 
 // getVerifier returns the verifier to store for an exclusive create. That of Linux holds only

@@ -19,7 +19,7 @@ import (
 const expiredOpenLifetime = time.Hour
 
 // expiredOpens lists the files that clients had open when their leases expired. Such an open conflicts
-// with nothing, and counts in no quota. It only postpones the deletion of an unlinked file. The list is durable.
+// with nothing, and counts in no quota. It postpones the deletion of an unlinked file, and keeps its expiredRights. The list is durable.
 type expiredOpens struct {
 	mutex       sync.Mutex
 	clients     []*expiredClient
@@ -39,6 +39,7 @@ type expiredClient struct {
 	ownerID  string
 	files    []object.FileID
 	endTime  time.Time
+	expiredRights
 }
 
 func (e *expiredClient) CodeXDR(c *xdr.Codec) {
@@ -48,6 +49,9 @@ func (e *expiredClient) CodeXDR(c *xdr.Codec) {
 	if xdr.Int64(c, &endSeconds); c.IsDecoding() {
 		// Either leader's wall clock may be wrong, so each term starts the lifetime again.
 		e.endTime = time.Now().Add(expiredOpenLifetime)
+	}
+	if c.HasMoreFields() {
+		e.expiredRights.CodeXDR(c)
 	}
 }
 
@@ -73,7 +77,8 @@ func (t *Table) RecordExpiry(client clientstate.Key, ownerID string, identity cl
 		files[id] = struct{}{}
 	}
 	index.mutex.Unlock()
-	t.addExpiredOpens(client, ownerID, identity, slices.Collect(maps.Keys(files)))
+	sortedFiles := slices.Sorted(maps.Keys(files))
+	t.addExpiredOpens(client, ownerID, identity, sortedFiles, t.collectExpiredRights(client, sortedFiles))
 	if identity == 0 {
 		return
 	}
@@ -82,13 +87,14 @@ func (t *Table) RecordExpiry(client clientstate.Key, ownerID string, identity cl
 	}
 }
 
-func (t *Table) addExpiredOpens(client clientstate.Key, ownerID string, identity clientstate.Identity, files []object.FileID) {
+func (t *Table) addExpiredOpens(client clientstate.Key, ownerID string, identity clientstate.Identity, files []object.FileID, rights expiredRights) {
 	expired := &expiredClient{
-		recordKey: records.MakeKey(records.PrefixExpiredOpens, uint64(client), uint64(identity)),
-		identity:  identity,
-		ownerID:   ownerID,
-		files:     files,
-		endTime:   time.Now().Add(expiredOpenLifetime),
+		expiredRights: rights,
+		recordKey:     records.MakeKey(records.PrefixExpiredOpens, uint64(client), uint64(identity)),
+		identity:      identity,
+		ownerID:       ownerID,
+		files:         files,
+		endTime:       time.Now().Add(expiredOpenLifetime),
 	}
 	var batch metastore.Batch
 	records.SetValue(&batch, expired.recordKey, expired)

@@ -42,7 +42,7 @@ func (t *Table) addOrphansAsExpiredOpens() error {
 	})
 	if len(files) > 0 {
 		for client, ownerID := range ownerByClient {
-			t.addExpiredOpens(client, ownerID, 0, files)
+			t.addExpiredOpens(client, ownerID, 0, files, expiredRights{})
 		}
 	}
 	t.expired.mutex.Lock()

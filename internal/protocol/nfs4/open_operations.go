@@ -14,7 +14,7 @@ const (
 	ShareAccessDelegationMask   ShareAccess = 0xff00
 	ShareAccessNoDelegation     ShareAccess = 0x0400
 	ShareAccessCancelDelegation ShareAccess = 0x0500
-	// ShareAccessAsOwner is private. With ClaimFH, it opens a file for its owner whatever its mode.
+	// ShareAccessAsOwner is private. With ClaimFH, it opens a file whatever its mode, for its owner or for a user whose open of it has expired.
 	ShareAccessAsOwner ShareAccess = 0x40000000
 	// ShareAccessPush is private, and asks for CB_PUSH_VERSIONS.
 	ShareAccessPush ShareAccess = 0x08000000

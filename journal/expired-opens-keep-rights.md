@@ -1,0 +1,20 @@
+# An expired lease or a new export rule took the rights of open files
+
+**Found by.** The independent tests of access control, and of the fixes for export changes.
+
+**Symptom.** After its lease had expired or its host's rule had lost a right, a client could not open its files again if the user had lost the permission since the first
+open, or if the file had left a confined host's directory. Unsaved writes and unlinked files were lost.
+
+**Cause.** The record of an expired client listed only its files, so each reopen was checked as a new open.
+
+**Fix.** The record also has the user and the access of each open, whether it may have needed root's rights, and what a confined host had opened within its path. A reopen
+by the same client and user gets that access, as far as the current rule permits it. `evict` leaves no record, so it still ends those rights.
+
+**Rejected.** Accepting the client's word, as for a reclaim. That would let root keep its descriptors through a new root squash.
+
+**Remains.** Plain opens are not durable, so nothing is known of a client that is revoked or expires before its reclaim. A commit for each open would fix that, at
+the cost of a Raft round trip in each. `access/squashing-restart-ends-open-file-of-other-user` is the expected failure.
+
+**Cost.** 24 bytes for each open in that record, as optional fields of the unreleased client format. Not measured.
+
+**Tests.** `access/expired-lease-fails-writer-that-lost-rights`, `access/confined-reader-loses-deleted-file-at-export-change` and `access/root-squash-ends-open-file-of-other-user`.
