@@ -10,10 +10,10 @@ func newCheckerMutation(name, expectedMessage string, patches ...patch) mutation
 	}
 }
 
-// newStagedMutation returns the named entry of clusterMutations, for the checker's first restart to detect.
-func newStagedMutation(name, expectedMessage string) mutation {
+// newStagedMutation returns the named entry of clusterMutations with extraPatches, for the checker's first restart to detect.
+func newStagedMutation(name, expectedMessage string, extraPatches ...patch) mutation {
 	index := slices.IndexFunc(clusterMutations, func(m mutation) bool { return m.name == name })
-	staged := newCheckerMutation(name, expectedMessage, clusterMutations[index].patches...)
+	staged := newCheckerMutation(name, expectedMessage, slices.Concat(clusterMutations[index].patches, extraPatches)...)
 	staged.testName = "TestPromisesHoldInStagedRestart"
 	return staged
 }
@@ -28,6 +28,9 @@ func newClientMutation(name, expectedMessage string, patches ...patch) mutation 
 }
 
 var (
+	// The wait for the witnesses also holds a reply, if the quorum is lost before they have an earlier entry.
+	replyWithoutWitnesses = patch{"internal/mds/nfsserver/compound.go", "c.logWitnesses.RunAfterWitnessed(true, c.sendHeldReply)", "c.sendHeldReply(nil)"}
+
 	keepAppendsBesideOverwrite = patch{writeBackGrantFile, "return DataLost",
 		"if !wasTruncated && slices.ContainsFunc(unwritten, func(r record) bool { return r.isAppend }) { return Kept }\nreturn DataLost"}
 	inventReportInReclaim = []patch{
@@ -55,7 +58,7 @@ var checkerMutations = []mutation{
 	},
 	newStagedMutation("admit a fenced write", "the overwritten data of"),
 	newStagedMutation("copy under an open intent", "had an unreclaimed write intent"),
-	newStagedMutation("reply before the layout commit is synced", "could record nothing"),
+	newStagedMutation("reply before the layout commit is synced", "could record nothing", replyWithoutWitnesses),
 	newStagedMutation("repair before the evidence is synced", "had no durable evidence"),
 	newStagedMutation("accept a stale report", "has a report for a changed mirror set, but"),
 	newStagedMutation("drop a stale report", "has a report for a changed mirror set, but"),
