@@ -88,6 +88,7 @@ def main() -> None:
         report = json.load(output)
         print("reclaims:", reclaims.result())
     print(json.dumps({field: report[field] for field in [*REPORT_FIELDS, "wrong_byte_count", "error_count", "clean_file_repair_count", "mds_restart"]}))
+    print("clients:", json.dumps(report.get("client_times")))
     sys.exit(process.returncode)
 
 

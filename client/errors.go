@@ -11,8 +11,8 @@ var (
 	ErrNotAdmitted = fsclient.ErrNotAdmitted
 	// ErrClientClosed is the result of calls that Close or Abort interrupted, and of later ones.
 	ErrClientClosed = fsclient.ErrClientClosed
-	// ErrDataLost means that unsaved writes were discarded, because another client
-	// changed the file while this one was cut off. It wraps syscall.EIO.
+	// ErrDataLost means that unsaved writes were discarded, because another client may have
+	// changed the file while this one was cut off or stalled. It wraps syscall.EIO.
 	ErrDataLost = fsclient.ErrDataLost
 	// ErrAppendInterrupted means that unsaved appends may or may not be in the file,
 	// because other clients wrote to it while this one was cut off. It wraps syscall.EIO.

@@ -163,7 +163,7 @@ func (f *File) CloseContext(ctx context.Context) error {
 }
 
 // Lock is like TryLock, but waits until the lock is free. The waiters of all clients are served
-// in the order of their arrival. It detects no deadlocks.
+// in the order of their arrival, with the exceptions in docs/go-client.md. It detects no deadlocks.
 func (f *File) Lock(ctx context.Context, lock Lock) error {
 	return f.core().Lock(ctx, lock)
 }

@@ -779,6 +779,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A pattern matched from the middle of a UTF-8 character](find-name-splits-utf8-character.md)
 - [A healthy cluster under load was Degraded](load-degrades-healthy-members.md)
 - [A repeated table of the configuration was ignored](repeated-table-is-ignored.md)
+- [The dashboard and `status` misstated outages](dashboard-misstates-outages.md)
 
 </details>
 
@@ -839,5 +840,6 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Torn appends in 20 million simulated schedules](torn-appends-in-long-simulation.md)
 - [The write-back in the simulation](write-back-simulation.md)
 - [Independent checks after the fourth release](checks-after-fourth-release.md)
+- [Two tests that failed at random](timing-dependent-tests.md)
 
 </details>

@@ -14,7 +14,7 @@ that night had the dashboard's start time.
 | **Each member polls the operator API and keeps a file** | Chosen. It is the command's own sampler, and a follower records the leader's outage. |
 
 The command still polls, because a single member cannot record its own outage. It fills its gaps from the leader's file. What neither has is shown as not recorded.
-A leader that was down for a time has a gap that the other members could fill; they are not asked.
+A member [fills its own gaps](dashboard-misstates-outages.md) from the leader when it returns.
 
 ## Cost
 

@@ -86,7 +86,14 @@ func (g *globalFlags) newDashboard(operator *admin.Client, historyPath string) (
 		}
 		historyPath = filepath.Join(directory, fmt.Sprintf("dashboard-%s.json", slices.Min(g.adminAddresses)))
 	}
-	return dashboard.New(operator, historyPath)
+	return dashboard.New(dashboardCluster{operator}, historyPath)
+}
+
+// dashboardCluster accepts the same paths as the command explain.
+type dashboardCluster struct{ *admin.Client }
+
+func (c dashboardCluster) ExplainFile(ctx context.Context, path string) (admin.Explanation, error) {
+	return c.Client.ExplainFile(ctx, toRemotePath(path))
 }
 
 // createStateDirectory follows the XDG Base Directory Specification.

@@ -1,9 +1,12 @@
 package mds
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -69,9 +72,11 @@ func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit 
 				break
 			}
 		}
-		if status.Role == metastore.RoleWaiting && target.refuse != nil && time.Until(deadline) < proxy.LeaderTimeout-refusalDelay {
-			target.refuse(connection, status.WaitReason)
-			break
+		if target.refuse != nil && time.Until(deadline) < proxy.LeaderTimeout-refusalDelay {
+			if reason, isWaiting := n.explainWait(status); isWaiting {
+				target.refuse(connection, reason)
+				break
+			}
 		}
 		// Thousands of clients wait here during an election, so they do not poll.
 		delay := time.Until(deadline)
@@ -85,6 +90,23 @@ func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit 
 		}
 	}
 	connection.Close()
+}
+
+// explainWait returns isWaiting if this member can neither lead nor follow until another node changes.
+func (n *node) explainWait(status metastore.Status) (reason string, isWaiting bool) {
+	if status.Role == metastore.RoleWaiting {
+		return status.WaitReason, true
+	}
+	var names []string
+	for _, member := range n.config.getMembership().Members {
+		if member.ID == n.config.MemberID {
+			continue
+		} else if n.store.IsReachable(member.ID) {
+			return "", false
+		}
+		names = append(names, cmp.Or(member.Name, fmt.Sprintf("member %d", member.ID)))
+	}
+	return "an election needs another member, but it cannot reach " + strings.Join(names, " or "), len(names) > 0
 }
 
 // awaitService returns the running service. If none starts before ctx

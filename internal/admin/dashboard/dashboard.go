@@ -54,7 +54,7 @@ func New(cluster Cluster, historyPath string) (*Handler, error) {
 		return nil, err
 	}
 	h := &Handler{token: rand.Text(), cluster: cluster, sampler: &sampler{
-		cluster: cluster, getUsage: cluster.GetUsage, getMemberHistory: cluster.GetHistory, historyPath: historyPath, history: loaded,
+		cluster: cluster, getUsage: cluster.GetUsage, historyPath: historyPath, history: loaded,
 	}}
 	h.mux.Handle("GET /assets/", http.FileServerFS(assets))
 	h.mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
@@ -118,7 +118,7 @@ func (h *Handler) getPeriod(request *http.Request) (any, error) {
 	text := request.URL.Query().Get("span")
 	span, err := time.ParseDuration(text)
 	if err != nil || span <= 0 {
-		return nil, fmt.Errorf("%w: parameter span is %q, expected a positive duration", admin.ErrBadRequest, text)
+		return nil, fmt.Errorf("%w: parameter span is %q, expected a positive duration such as 24h", admin.ErrBadRequest, text)
 	}
 	endMS := time.Now().UnixMilli()
 	if text := request.URL.Query().Get("end"); text != "" {

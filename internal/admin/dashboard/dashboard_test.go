@@ -77,7 +77,7 @@ func TestOutageKeepsLastStatus(t *testing.T) {
 	s := newHandler(t, cluster).sampler
 	previous := s.pollCluster(t.Context(), nil)
 	cluster.err = admin.ErrUnavailable
-	require.Nil(t, s.pollCluster(t.Context(), previous))
+	require.Same(t, previous, s.pollCluster(t.Context(), previous))
 	state := s.getState()
 	require.Equal(t, admin.ErrUnavailable.Error(), state.Error)
 	require.EqualValues(t, 4, state.Status.Term)

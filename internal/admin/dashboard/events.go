@@ -27,18 +27,21 @@ type condition struct {
 // conditions maps each subject to its condition.
 type conditions map[string]condition
 
-const clusterSubject = "cluster"
+const (
+	clusterSubject = "cluster"
+	leaderSubject  = "leader"
+)
 
 var unreachableConditions = conditions{clusterSubject: {Text: "The metadata server is unreachable", Severity: admin.SeverityCritical}}
 
 func listConditions(status *admin.Status) conditions {
-	current := conditions{
-		clusterSubject: {"Cluster: " + status.Health.State, status.Health.Severity, status.Health.FormatProblems()},
-		"leader":       {Text: fmt.Sprintf("%s has started term %d", status.GetLeaderName(), status.Term), Severity: admin.SeverityGood},
+	current := conditions{clusterSubject: {"Cluster: " + status.Health.State, status.Health.Severity, status.Health.FormatProblems()}}
+	if status.WaitReason == "" {
+		current[leaderSubject] = condition{Text: fmt.Sprintf("%s has started term %d", status.GetLeaderName(), status.Term), Severity: admin.SeverityGood}
 	}
 	for _, member := range status.Members {
 		described := condition{Text: member.Name + " is in sync", Severity: admin.SeverityGood}
-		if member.State == admin.MemberUnreachable || member.State == admin.MemberCatchingUp || member.State == admin.MemberPartitioned {
+		if slices.Contains([]admin.MemberState{admin.MemberUnreachable, admin.MemberCatchingUp, admin.MemberPartitioned, admin.MemberWaiting}, member.State) {
 			described = condition{Text: fmt.Sprintf("%s is %s", member.Name, member.State), Severity: admin.SeverityWarning}
 		}
 		current[fmt.Sprintf("member %d", member.ID)] = described

@@ -43,12 +43,27 @@ func truncateToMinute(timeMS int64) int64 {
 	return time.UnixMilli(timeMS).Truncate(time.Minute).UnixMilli()
 }
 
+// discardFailedPolls removes the polls since the last status, if other has recorded all that time.
+// They may have failed only because this member was cut off or catching up.
+func (h *history) discardFailedPolls(other *history) {
+	if other.StatusTimeMS <= h.StatusTimeMS ||
+		slices.ContainsFunc(other.Gaps, func(missing gap) bool { return missing.EndMS > h.StatusTimeMS && missing.StartMS < h.PollTimeMS }) {
+		return
+	}
+	h.Recent, h.Minutes = selectSpan(h.Recent, h.StatusTimeMS, historySpan), selectSpan(h.Minutes, h.StatusTimeMS, historySpan)
+	h.Events = selectSpan(h.Events, h.StatusTimeMS, historySpan)
+	h.PollTimeMS = h.StatusTimeMS
+}
+
 // catchUp takes from other what has happened since h last had a status. It keeps the failed polls of h.
 func (h *history) catchUp(other *history) {
 	if other.StatusTimeMS <= h.StatusTimeMS {
 		return
 	}
 	missed := h.listGaps(gap{h.StatusTimeMS, other.PollTimeMS + 1})
+	if h.PollTimeMS == h.StatusTimeMS {
+		missed = []gap{{h.StatusTimeMS, other.PollTimeMS + 1}} // It can be too short for a gap.
+	}
 	h.Gaps = slices.DeleteFunc(h.Gaps, func(missing gap) bool { return missing.StartMS >= h.StatusTimeMS })
 	for _, window := range missed {
 		h.Gaps = append(h.Gaps, other.listGaps(window)...)
@@ -59,7 +74,9 @@ func (h *history) catchUp(other *history) {
 	slices.Reverse(h.Minutes)
 	h.Minutes = slices.CompactFunc(h.Minutes, func(a, b sample) bool { return truncateToMinute(a.TimeMS) == truncateToMinute(b.TimeMS) })
 	slices.Reverse(h.Minutes)
-	h.Events = insertItems(h.Events, other.Events, gap{h.StatusTimeMS, other.PollTimeMS + 1})
+	// other can have noticed the present term later than h.
+	otherEvents := slices.DeleteFunc(slices.Clone(other.Events), func(e event) bool { return e.Text == h.Conditions[leaderSubject].Text })
+	h.Events = insertItems(h.Events, otherEvents, gap{h.StatusTimeMS, other.PollTimeMS + 1})
 	h.Events = slices.CompactFunc(h.Events, func(a, b event) bool { return a.Text == b.Text })
 	// Only h may have seen an outage, whose end is then still due as an event.
 	cluster, isUnreachable := h.Conditions[clusterSubject], len(h.Events) > 0 && h.Events[len(h.Events)-1].Text == unreachableConditions[clusterSubject].Text

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -81,9 +82,7 @@ func (h *history) addSample(added sample, current conditions) (hasEvent bool) {
 	nowMS := added.TimeMS
 	h.Recent = selectSpan(append(h.Recent, added), nowMS, recentSpan)
 
-	previousMinuteEndMS := truncateToMinute(nowMS) - 1
-	currentMinute := selectSpan(h.Recent, nowMS, time.Duration(nowMS-previousMinuteEndMS)*time.Millisecond)
-	h.Minutes = append(selectSpan(h.Minutes, previousMinuteEndMS, historySpan), mergeSamples(currentMinute))
+	h.Minutes = append(selectSpan(h.Minutes, truncateToMinute(nowMS)-1, historySpan), h.mergeMinute(nowMS))
 
 	if nowMS-h.PollTimeMS > maxPollDistanceMS {
 		h.Gaps = append(h.Gaps, gap{h.PollTimeMS, nowMS})
@@ -101,6 +100,31 @@ func (h *history) addSample(added sample, current conditions) (hasEvent bool) {
 	return len(events) > 0
 }
 
+// mergeMinute returns one sample for those of h.Recent from the start of the minute until endMS, of which there must be one.
+func (h *history) mergeMinute(endMS int64) sample {
+	return mergeSamples(selectSpan(h.Recent, endMS, time.Duration(endMS-truncateToMinute(endMS)+1)*time.Millisecond))
+}
+
+// fillOutage gives the failed polls after startMS the rates of next, which are the means since startMS.
+// A minute's mean thus includes its outage. The MDS has served no request in it, unless next has that rate.
+func (h *history) fillOutage(startMS int64, next sample) {
+	if h.PollTimeMS == h.StatusTimeMS {
+		return
+	}
+	for index := range h.Recent {
+		if s := &h.Recent[index]; s.IsUnreachable && s.TimeMS > startMS {
+			s.ReadBytesPerSecond, s.WrittenBytesPerSecond, s.CopiedBytesPerSecond = next.ReadBytesPerSecond, next.WrittenBytesPerSecond, next.CopiedBytesPerSecond
+			s.DSRequestsPerSecond, s.MDSRequestsPerSecond = next.DSRequestsPerSecond, cmp.Or(next.MDSRequestsPerSecond, new(0.0))
+		}
+	}
+	for index, minute := range h.Minutes {
+		isCovered := h.PollTimeMS-truncateToMinute(minute.TimeMS) < recentSpan.Milliseconds() && slices.ContainsFunc(h.Recent, func(s sample) bool { return s.TimeMS == minute.TimeMS })
+		if minute.IsUnreachable && minute.TimeMS > startMS && isCovered {
+			h.Minutes[index] = h.mergeMinute(minute.TimeMS)
+		}
+	}
+}
+
 func (h *history) selectPeriod(endMS int64, span time.Duration) period {
 	interval := sampleInterval
 	samples := h.Recent
@@ -108,6 +132,9 @@ func (h *history) selectPeriod(endMS int64, span time.Duration) period {
 	if startMS < h.PollTimeMS-(recentSpan+sampleInterval).Milliseconds() {
 		interval = time.Minute
 		samples = h.Minutes
+		// The sample of the last minute can have a later time than endMS.
+		endMS = max(endMS, min(truncateToMinute(endMS)+time.Minute.Milliseconds()-1, h.PollTimeMS))
+		span = time.Duration(endMS-startMS) * time.Millisecond
 	}
 	samples = selectSpan(samples, endMS, span)
 	return period{

@@ -9,7 +9,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
-// Recorder keeps a history without a page. Every MDS member runs one, so the next leader also has the time before a failover.
+// Recorder keeps a history without a page. Every MDS member runs one, and fills its gaps from the leader's,
+// so the next leader also has the time before a failover.
 type Recorder struct {
 	sampler *sampler
 	logger  *slog.Logger
@@ -22,7 +23,7 @@ func NewRecorder(operator *admin.Client, historyPath string, logger *slog.Logger
 		logger.Warn("the dashboard's history starts again", "error", err)
 		loaded = newHistory()
 	}
-	return &Recorder{&sampler{cluster: operator, getUsage: operator.GetUserLoads, historyPath: historyPath, history: loaded}, logger}
+	return &Recorder{&sampler{cluster: operator, getUsage: operator.GetUserLoads, isMember: true, historyPath: historyPath, history: loaded}, logger}
 }
 
 // Run polls the cluster until ctx ends. It writes nothing for a member that fails at its start.

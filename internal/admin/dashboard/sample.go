@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
@@ -13,6 +12,8 @@ import (
 type sample struct {
 	TimeMS        int64 `json:"time_ms"`
 	IsUnreachable bool  `json:"unreachable"`
+	// Outages has the parts of a merged sample in which the MDS was unreachable. The fourth release has recorded none.
+	Outages []gap `json:"outages,omitempty"`
 
 	ReadBytesPerSecond    *float64 `json:"read_bytes_per_second"`
 	WrittenBytesPerSecond *float64 `json:"written_bytes_per_second"`
@@ -74,25 +75,39 @@ func estimateMilliseconds(counts *latency.Counts, fraction float64) *float64 {
 }
 
 // mergeSamples returns one sample for consecutive ones. It keeps the highest 99th percentile,
-// so that a short stall stays visible, and the mean of the other values.
+// so that a short stall stays visible, and the mean of the other values over time.
 func mergeSamples(samples []sample) sample {
 	merged := sample{TimeMS: samples[len(samples)-1].TimeMS, Users: averageUsers(samples)}
-	merged.IsUnreachable = slices.ContainsFunc(samples, func(s sample) bool { return s.IsUnreachable })
+	durationsMS := make([]int64, len(samples))
+	for index, s := range samples {
+		durationsMS[index] = sampleInterval.Milliseconds()
+		if index > 0 && s.TimeMS-samples[index-1].TimeMS <= maxPollDistanceMS {
+			durationsMS[index] = max(1, s.TimeMS-samples[index-1].TimeMS)
+		}
+		switch startMS, last := s.TimeMS-durationsMS[index], len(merged.Outages)-1; {
+		case !s.IsUnreachable:
+		case last >= 0 && merged.Outages[last].EndMS >= startMS:
+			merged.Outages[last].EndMS = s.TimeMS
+		default:
+			merged.Outages = append(merged.Outages, gap{startMS, s.TimeMS})
+		}
+	}
+	merged.IsUnreachable = len(merged.Outages) > 0
 	for index, target := range merged.listValues() {
-		var sum, highest, count float64
-		for _, s := range samples {
+		var sum, highest, totalMS float64
+		for sampleIndex, s := range samples {
 			if value := *s.listValues()[index]; value != nil {
-				sum += *value
+				sum += *value * float64(durationsMS[sampleIndex])
 				highest = max(highest, *value)
-				count++
+				totalMS += float64(durationsMS[sampleIndex])
 			}
 		}
 		switch {
-		case count == 0:
+		case totalMS == 0:
 		case target == &merged.MDSP99MS || target == &merged.DSP99MS:
 			*target = &highest
 		default:
-			*target = new(sum / count)
+			*target = new(sum / totalMS)
 		}
 	}
 	return merged

@@ -41,9 +41,9 @@ type state struct {
 type sampler struct {
 	cluster  Cluster
 	getUsage func(context.Context) (admin.Usage, error)
-	// getMemberHistory is nil in a member.
-	getMemberHistory func(context.Context) (json.RawMessage, error)
-	historyPath      string
+	// isMember means that the sampler runs in an MDS member, whose history other samplers take.
+	isMember    bool
+	historyPath string
 
 	mutex        sync.Mutex
 	state        state
@@ -94,38 +94,63 @@ func (s *sampler) pollUsage(ctx context.Context) {
 	}
 }
 
-// pollCluster appends one sample. It returns nil after a failure, so that no rate spans an outage.
-func (s *sampler) pollCluster(ctx context.Context, previous *reading) *reading {
-	callContext, cancel := context.WithTimeout(ctx, callTimeout)
+// readCluster returns no reading if the cluster serves no client. status then says why, unless err is set.
+func (s *sampler) readCluster(ctx context.Context) (status admin.Status, current *reading, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	activity, err := s.cluster.GetActivity(callContext)
-	current := &reading{time: time.Now(), activity: activity}
-	var status admin.Status
-	if err == nil {
-		status, err = s.cluster.GetDiagnosticStatus(callContext)
+	// Without a leader a status probes every server, so a member, which shows none, first tries the other call.
+	if !s.isMember {
+		if status, err = s.cluster.GetDiagnosticStatus(ctx); err != nil || status.IsUnconfirmed {
+			return status, nil, err
+		}
 	}
-	if err == nil && s.catchUp(ctx, current.time) {
-		return nil // The member's history is newer than status.
+	activity, err := s.cluster.GetActivity(ctx)
+	current = &reading{time: time.Now(), activity: activity}
+	if err == nil && s.isMember {
+		status, err = s.cluster.GetDiagnosticStatus(ctx)
 	}
-	if ctx.Err() != nil {
-		return nil // The end of the dashboard is no outage of the cluster.
+	if err != nil || status.IsUnconfirmed {
+		return status, nil, err
+	}
+	return status, current, nil
+}
+
+// pollCluster appends one sample, and returns the reading with which the next one is compared.
+func (s *sampler) pollCluster(ctx context.Context, previous *reading) *reading {
+	startTime := time.Now()
+	status, current, err := s.readCluster(ctx)
+	pollTime := time.Now()
+	if current != nil && s.catchUp(ctx, pollTime) {
+		return previous // The member's history is newer than status.
+	}
+	// Neither the end nor a pause of this process is an outage of the cluster.
+	if ctx.Err() != nil || err != nil && pollTime.Sub(startTime) > callTimeout+sampleInterval {
+		return previous
 	}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added := sample{TimeMS: current.time.UnixMilli(), IsUnreachable: err != nil}
+	added := sample{TimeMS: pollTime.UnixMilli(), IsUnreachable: current == nil}
 	if err != nil {
 		s.state.Error = err.Error()
 		s.addSample(added, unreachableConditions)
-		return nil
+		return previous
 	}
 	status.DataServers = status.ListServersByUrgency()
 	s.state = state{
 		UpdateTimeMS: added.TimeMS, Status: &status, LeaderName: status.GetLeaderName(), WritableServerCount: status.CountWritableServers(),
-		RepairQueue: activity.RepairQueue, Usage: s.state.Usage, SaveError: s.state.SaveError,
+		Usage: s.state.Usage, SaveError: s.state.SaveError,
 	}
-	if previous != nil {
+	if current == nil {
+		s.addSample(added, listConditions(&status))
+		return previous
+	}
+	s.state.RepairQueue = current.activity.RepairQueue
+	if previous != nil && len(current.activity.DataServers) == 0 {
+		current = previous // A new leader has not yet probed the data servers.
+	} else if previous != nil {
 		added.setRates(previous, current)
+		s.history.fillOutage(previous.time.UnixMilli(), added)
 	}
 	if s.state.Usage != nil {
 		added.Users = selectBusiestUsers(s.state.Usage)
@@ -134,29 +159,40 @@ func (s *sampler) pollCluster(ctx context.Context, previous *reading) *reading {
 	return current
 }
 
-// catchUp adds the active member's history, if the last status is older than the previous poll before pollTime.
+// catchUp adds the active member's history, if the last status is older than the previous poll before pollTime,
+// or if a member's previous poll has failed.
 // It reports whether the history then extends beyond pollTime. After a failure, the page shows a gap.
 func (s *sampler) catchUp(ctx context.Context, pollTime time.Time) (isAhead bool) {
 	s.mutex.Lock()
-	isCurrent := pollTime.UnixMilli()-s.history.StatusTimeMS <= maxPollDistanceMS
+	isCurrent := pollTime.UnixMilli()-s.history.StatusTimeMS <= maxPollDistanceMS && (!s.isMember || s.history.PollTimeMS == s.history.StatusTimeMS)
 	s.mutex.Unlock()
-	if isCurrent || s.getMemberHistory == nil {
+	if isCurrent {
 		return false
 	}
 	member := newHistory()
-	if encoded, err := s.getMemberHistory(ctx); err != nil || json.Unmarshal(encoded, member) != nil {
+	if encoded, err := s.cluster.GetHistory(ctx); err != nil || json.Unmarshal(encoded, member) != nil {
 		return false
 	}
+	if !s.isMember {
+		addUserNames(member)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isMember {
+		s.history.discardFailedPolls(member)
+	}
+	s.history.catchUp(member)
+	s.nextSaveTime = time.Time{}
+	return s.history.PollTimeMS > pollTime.UnixMilli()
+}
+
+func addUserNames(h *history) {
 	addName := admin.NewUserNamer()
-	for _, recorded := range slices.Concat(member.Recent, member.Minutes) {
+	for _, recorded := range slices.Concat(h.Recent, h.Minutes) {
 		for index := range recorded.Users {
 			addName(&recorded.Users[index].User)
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.history.catchUp(member)
-	return s.history.PollTimeMS > pollTime.UnixMilli()
 }
 
 // addSample needs s.mutex.

@@ -15,7 +15,7 @@ const maxSampleUserCount = 5
 // userSample is the load of one user during a sample. Its low precision keeps the history file small.
 type userSample struct {
 	admin.User
-	// Client is the user's busiest client at the user's peak.
+	// Client is the user's busiest client during the sample.
 	Client              string  `json:"client"`
 	OperationsPerSecond float32 `json:"operations_per_second"`
 	BytesPerSecond      float32 `json:"bytes_per_second"`
@@ -33,6 +33,11 @@ func selectBusiestUsers(usage *admin.Usage) []userSample {
 	return users
 }
 
+type userClient struct {
+	uid    uint32
+	client string
+}
+
 // averageUsers returns the users with the highest mean load in a minute, or nil if no sample knows its users.
 // The part of the minute that samples do not cover counts as idle, or a short burst would outrank a long one.
 func averageUsers(samples []sample) []userSample {
@@ -46,12 +51,15 @@ func averageUsers(samples []sample) []userSample {
 	}
 	weight := min(1, coveredMS/float32(time.Minute.Milliseconds())) / float32(len(known))
 	meanByUID := map[uint32]userSample{}
-	for uid, peak := range findPeaks(known) {
-		meanByUID[uid] = userSample{User: peak.User, Client: peak.Client}
-	}
+	weightByUserClient := map[userClient]float64{}
 	for _, s := range known {
 		for _, user := range s.Users {
-			mean := meanByUID[user.UID]
+			mean, isKnown := meanByUID[user.UID]
+			key := userClient{user.UID, user.Client}
+			if weightByUserClient[key] += user.getWeight(); !isKnown || weightByUserClient[key] > weightByUserClient[userClient{user.UID, mean.Client}] {
+				mean.Client = user.Client
+			}
+			mean.User = user.User
 			mean.OperationsPerSecond += user.OperationsPerSecond * weight
 			mean.BytesPerSecond += user.BytesPerSecond * weight
 			meanByUID[user.UID] = mean

@@ -38,12 +38,17 @@ func (s *Store) GetPeerStatuses(ctx context.Context) (map[uint64]PeerStatus, err
 	for deadline := time.Now().Add(acknowledgmentTimeout); err == nil; time.Sleep(acknowledgmentPollInterval) {
 		var statuses map[uint64]PeerStatus
 		statuses, err = queryNode(ctx, s, func() (map[uint64]PeerStatus, error) { return s.node.getPeerStatuses(commitIndex), nil })
-		isAwaited := slices.ContainsFunc(slices.Collect(maps.Values(statuses)), func(peer PeerStatus) bool { return peer.isAcknowledging })
-		if !isAwaited || time.Now().After(deadline) {
+		if !isSettling(slices.Collect(maps.Values(statuses))) || time.Now().After(deadline) {
 			return statuses, err
 		}
 	}
 	return nil, err
+}
+
+// isSettling reports whether a peer owes an acknowledgment, or may not yet have reported its link to a member that has returned.
+func isSettling(peers []PeerStatus) bool {
+	areAllReachable := !slices.ContainsFunc(peers, func(peer PeerStatus) bool { return !peer.IsReachable })
+	return slices.ContainsFunc(peers, func(peer PeerStatus) bool { return peer.isAcknowledging || areAllReachable && !peer.ReachesAllPeers })
 }
 
 func (n *node) getPeerStatuses(commitIndex uint64) map[uint64]PeerStatus {

@@ -55,7 +55,12 @@ func (b *Backend) ExplainFile(ctx context.Context, path string) (explanation adm
 }
 
 func (b *Backend) describeState(entry *filestate.Entry) string {
+	isOnline := func(mirror recovery.Mirror) bool {
+		return b.Registry.GetServer(mirror.Store).State == recovery.ServerUp
+	}
 	switch file := entry.File; {
+	case file.Evidence != 0 && len(file.Mirrors) > 0 && !slices.ContainsFunc(file.ListObjects(), isOnline):
+		return "unavailable"
 	case file.Evidence != 0:
 		return "repairing"
 	case file.HasIntent():

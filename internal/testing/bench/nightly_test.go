@@ -60,6 +60,8 @@ func TestRestartRepairsExactlyTheFaultyFiles(t *testing.T) {
 			for _, name := range []string{"saved_writes_per_second", "p99_ms", "longest_stall_ms"} {
 				require.Positive(t, fields[name], name)
 			}
+			require.EqualValues(t, 4, report.Latencies.ClientTimesByPhase["open"].GetCount())
+			require.Len(t, report.ClientTimesByPhase, 4)
 			restart := report.MDSRestart
 			faultyFileCount := restart.DeadClientFileCount + restart.RetainedReportCount + restart.StaleReportCount
 			require.Equal(t, faultyFileCount, report.RepairedFileCount)

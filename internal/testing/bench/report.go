@@ -35,6 +35,8 @@ type Report struct {
 	*history.Result
 	crash.Measurements
 	Timeline []Second `json:"timeline"`
+	// ClientTimesByPhase summarizes that field of Latencies.
+	ClientTimesByPhase map[string]ClientTimes `json:"client_times"`
 	// Latencies is the source of Figures and Timeline.
 	Latencies workload.Latencies `json:"histograms"`
 }
@@ -76,7 +78,14 @@ func getQuantileMS(latencies histogram.Histogram, fraction float64) float64 {
 	return histogram.ToMilliseconds(latencies.GetQuantile(fraction))
 }
 
-// deriveFigures sets Figures and Timeline from Latencies.
+// ClientTimes has the times that half, 90% and all of the clients have not exceeded.
+type ClientTimes struct {
+	P50MS float64 `json:"p50_ms"`
+	P90MS float64 `json:"p90_ms"`
+	MaxMS float64 `json:"max_ms"`
+}
+
+// deriveFigures sets Figures, ClientTimesByPhase and Timeline from Latencies.
 func (r *Report) deriveFigures() {
 	latencies, seconds := r.Latencies, float64(r.DurationSeconds)
 	writes := latencies.Writes.Sum(0, len(latencies.Writes))
@@ -95,6 +104,10 @@ func (r *Report) deriveFigures() {
 		LongestStallMS:       histogram.ToMilliseconds(max(writes.Maximum, latencies.Creates.Maximum, latencies.Reads.Maximum)),
 		LongestOperationMS:   histogram.ToMilliseconds(latencies.LongestOperation),
 		UnissuedCount:        latencies.Unissued.GetCount(),
+	}
+	r.ClientTimesByPhase = map[string]ClientTimes{}
+	for phase, times := range latencies.ClientTimesByPhase {
+		r.ClientTimesByPhase[phase] = ClientTimes{getQuantileMS(times, 0.5), getQuantileMS(times, 0.9), histogram.ToMilliseconds(times.Maximum)}
 	}
 	r.Timeline = make([]Second, len(latencies.Writes))
 	for index, second := range latencies.Writes {

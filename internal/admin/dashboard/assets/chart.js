@@ -60,7 +60,8 @@ export function renderChart(id, period, options) {
   for (const gap of gaps) shadeRange("unrecorded", gap.start_ms, gap.end_ms, "Not recorded");
   samples.forEach((sample, index) => {
     if (!sample.unreachable) return;
-    shadeRange("outage", followsPrevious(index) ? samples[index - 1].time_ms : sample.time_ms - intervalMs, sample.time_ms, "The metadata server was unreachable.");
+    const wholeSample = { start_ms: followsPrevious(index) ? samples[index - 1].time_ms : sample.time_ms - intervalMs, end_ms: sample.time_ms };
+    for (const outage of sample.outages ?? [wholeSample]) shadeRange("outage", outage.start_ms, outage.end_ms, "The metadata server was unreachable.");
   });
   // An event without an exact time has no place on the axis.
   for (const event of events.filter(({ after_ms: afterMs }) => !afterMs)) {
@@ -108,7 +109,7 @@ function trackPointer(id, toTime, renderAgain) {
     renderAgain();
   };
   container.onpointermove = (event) => setPointer({ ...pointerById.get(id), x: getX(event) });
-  container.onpointerleave = () => setPointer(undefined);
+  container.onpointerleave = container.onpointercancel = () => setPointer(undefined);
   container.onpointerdown = (event) => {
     container.setPointerCapture(event.pointerId);
     setPointer({ x: getX(event), dragX: getX(event) });

@@ -77,10 +77,10 @@ function selectFile(encodedPath) {
 async function refreshPage() {
   try {
     const state = await fetchJson("state");
-    if (performance.now() >= nextPeriodTimeMs) await refreshPeriod();
+    const periodError = performance.now() >= nextPeriodTimeMs && await refreshPeriod().catch((error) => error.message);
     if (state.status) renderStatus(state);
     renderUsage(state.usage);
-    showError(state.error || state.save_error, Boolean(state.error));
+    showError(state.error || periodError || state.save_error, Boolean(state.error));
     if (state.error) setHealth("Unreachable", "critical", state.status ? `Showing the state of ${formatClock(state.update_time_ms)}` : "");
     else await refreshFile();
   } catch (error) {

@@ -28,7 +28,7 @@ function nameFailedServers(status) {
 
 function renderHealth(status, leaderName) {
   setHealth(status.health.state || "Unknown", status.health.severity, [...nameFailedServers(status), ...(status.health.problems ?? [])].join(" · "));
-  setContent("identity", `${status.mds_address} · ${escapeName(leaderName)} · term ${status.term}`);
+  setContent("identity", status.wait_reason ? "No leader" : `${status.mds_address} · ${escapeName(leaderName)} · term ${status.term}`);
 }
 
 function renderSummary(status, servers, writableCount) {
@@ -138,11 +138,17 @@ function renderServers(status, servers) {
 export function renderStatus({ status, repair_queue: repairQueue, leader_name: leaderName, writable_server_count: writableCount }) {
   const servers = status.data_servers ?? [];
   renderHealth(status, leaderName);
-  renderSummary(status, servers, writableCount);
+  renderServers(status, servers);
   renderFlushes(status);
+  if (status.wait_reason) {
+    // Without a leader, the counts are unknown.
+    for (const id of ["summary", "repairs"]) setContent(id);
+    for (const id of ["grace", "repair-progress"]) setContent(id, "Unknown.");
+    return;
+  }
+  renderSummary(status, servers, writableCount);
   renderGrace(status);
   renderRepairs(status, repairQueue ?? []);
-  renderServers(status, servers);
 }
 
 const createFileTitle = (encodedPath) => createElement("p", "path", formatPath(encodedPath));

@@ -81,6 +81,8 @@ type member struct {
 	random  *rand.Rand
 	streams []*stream
 	outputs []*output
+	// longestWrite is guarded by the mutex of the Load.
+	longestWrite time.Duration
 	// references has the reference files, if this client wrote them.
 	references []*File
 	// finishedMutex guards finished, which is ordered from oldest to newest.
@@ -167,8 +169,13 @@ func (l *Load) WriteReferenceFiles(ctx context.Context) error {
 func (l *Load) Prepare(ctx context.Context) error {
 	clients, ctx := errgroup.WithContext(ctx)
 	clients.SetLimit(parallelClientCount)
+	startTime := time.Now()
 	for index := l.config.FirstClientIndex; index < l.config.EndClientIndex; index++ {
-		clients.Go(func() error { return l.prepareClient(ctx, index) })
+		clients.Go(func() error {
+			err := l.prepareClient(ctx, index)
+			l.recordClientTime(phaseOpen, time.Since(startTime))
+			return err
+		})
 	}
 	return clients.Wait()
 }
@@ -228,6 +235,11 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	}
 	loops.Wait()
 	l.samples.Wait()
+	for _, m := range l.members {
+		if len(m.streams) > 0 {
+			l.recordClientTime(phaseLoad, m.longestWrite)
+		}
+	}
 
 	ctx, cancel := context.WithTimeout(ctx, l.config.Timeout)
 	defer cancel()
@@ -235,7 +247,7 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	if SleepUntil(ctx, end.Add(time.Second)) != nil {
 		return
 	}
-	l.visitMembers(func(m *member) {
+	l.visitMembers(phaseClose, func(m *member) {
 		for _, file := range m.listFiles() {
 			if err := file.Close(ctx); err != nil {
 				l.addError("close "+m.GetPath(file.Name), err)
@@ -244,20 +256,26 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	})
 }
 
-func (l *Load) visitMembers(visit func(*member)) {
+func (l *Load) visitMembers(phase string, visit func(*member)) {
+	startTime := time.Now()
 	var visitors errgroup.Group
 	visitors.SetLimit(parallelClientCount)
 	for _, m := range l.members {
-		visitors.Go(func() error { visit(m); return nil })
+		visitors.Go(func() error {
+			visit(m)
+			l.recordClientTime(phase, time.Since(startTime))
+			return nil
+		})
 	}
 	_ = visitors.Wait() // No visitor returns an error.
 }
 
-func (l *Load) recordWrite(file *File, scheduledAt time.Time) {
+func (l *Load) recordWrite(writer *member, file *File, scheduledAt time.Time) {
 	now := time.Now()
 	elapsed, latency := now.Sub(l.start), now.Sub(scheduledAt)
 	l.update(func() {
 		l.progress.Merge(Progress{SavedWriteCount: 1, LongestWrite: latency})
+		writer.longestWrite = max(writer.longestWrite, latency)
 		l.latencies.Writes.Record(elapsed, latency)
 		if l.config.WatchedAddress != "" && !file.isWatched {
 			l.latencies.UnwatchedWrites.Record(elapsed, latency)
@@ -300,7 +318,7 @@ func (l *Load) GetProgress() (progress Progress) {
 // Finish checks every directory and every file, and ends the clients' sessions.
 func (l *Load) Finish(ctx context.Context) Result {
 	files := history.Files{}
-	l.visitMembers(func(m *member) {
+	l.visitMembers(phaseCheck, func(m *member) {
 		if err := l.config.leaveMount(ctx, m.Client); err != nil {
 			l.addError("unmount "+m.directoryPath, err)
 		}

@@ -63,6 +63,25 @@ type Latencies struct {
 	DeleteCount uint64              `json:"delete_count"`
 	// LongestOperation counts from the actual start of an operation, so it omits the wait behind earlier ones.
 	LongestOperation time.Duration `json:"longest_operation_ns"`
+	// ClientTimesByPhase has one duration for each client in each phase.
+	ClientTimesByPhase map[string]histogram.Histogram `json:"client_times,omitempty"`
+}
+
+// The keys of Latencies.ClientTimesByPhase. phaseLoad has a client's longest write, and the others the time until it had finished.
+const (
+	phaseOpen  = "open"
+	phaseLoad  = "longest_write"
+	phaseClose = "close"
+	phaseCheck = "check"
+)
+
+func (l *Latencies) mergeClientTimes(phase string, other histogram.Histogram) {
+	if l.ClientTimesByPhase == nil {
+		l.ClientTimesByPhase = map[string]histogram.Histogram{}
+	}
+	times := l.ClientTimesByPhase[phase]
+	times.Merge(other)
+	l.ClientTimesByPhase[phase] = times
 }
 
 // Merge adds the latencies of other, whose run started at the same time.
@@ -74,6 +93,9 @@ func (l *Latencies) Merge(other Latencies) {
 	l.Unissued.Merge(other.Unissued)
 	l.DeleteCount += other.DeleteCount
 	l.LongestOperation = max(l.LongestOperation, other.LongestOperation)
+	for phase, times := range other.ClientTimesByPhase {
+		l.mergeClientTimes(phase, times)
+	}
 }
 
 // Progress is the state of a running load.
@@ -108,6 +130,12 @@ func (m *measurements) update(change func()) {
 
 func (m *measurements) addFindings(findings Findings) {
 	m.update(func() { m.findings.Merge(findings) })
+}
+
+func (m *measurements) recordClientTime(phase string, duration time.Duration) {
+	var times histogram.Histogram
+	times.Record(duration)
+	m.update(func() { m.latencies.mergeClientTimes(phase, times) })
 }
 
 func (m *measurements) addError(path string, err error) {

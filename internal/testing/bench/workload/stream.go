@@ -97,7 +97,7 @@ func (o *output) writeBlock(ctx context.Context, scheduledAt time.Time) error {
 	if err := o.load.saveBlock(ctx, o.client.Client, file, index); err != nil {
 		return fmt.Errorf("write block %d of %s: %w", index, file.Name, err)
 	}
-	o.load.recordWrite(file, scheduledAt)
+	o.load.recordWrite(o.client, file, scheduledAt)
 	if file.GetBlockCount() < o.finalBlockCount {
 		return nil
 	}
