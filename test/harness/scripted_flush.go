@@ -90,3 +90,9 @@ func (c *ScriptedClient) TryCreateExclusively(name string, verifier nfs4.Verifie
 
 // Reconnect replaces the connection of the file's client, which a change of its export rule closes.
 func (f *ScriptedFile) Reconnect() { f.client.ReconnectLostSession() }
+
+// SaveThroughMDS sends one stable WRITE to the metadata server.
+func (f *ScriptedFile) SaveThroughMDS(offset uint64, data []byte) {
+	f.cluster.t.Helper()
+	f.mustCall(newOperation(&nfs4.WriteArgs{StateID: f.openStateID, Offset: offset, Stability: nfs4.FileSync, Data: data}, new(nfs4.WriteResult)))
+}

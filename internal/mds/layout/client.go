@@ -12,6 +12,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/stalls"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -33,6 +34,7 @@ type clientState struct {
 	// heldRequestCount is the number of requests that wait for a mark.
 	heldRequestCount atomic.Int32
 	backlog          flushbarrier.Backlog
+	stalls           stalls.Meter
 	// faultExpiryTimes tells when the latest failure of each mirror is forgotten, and avoidExpiryTimes that of
 	// each server on which one mirror failed twice.
 	faultExpiryTimes map[mirrorKey]time.Time

@@ -217,10 +217,10 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 		state.Truncate(previousSize, *size)
 		return nil
 	}
-	inode, err = m.changeWithoutWriter(ctx, client, file, hook, apply)
+	inode, err = m.changeWithoutWriter(ctx, client, file, size, hook, apply)
 	if errors.Is(err, nfs4.ErrIO) && size != nil && *size == 0 {
 		if isDetached = m.detachLostContent(ctx, file); isDetached {
-			inode, err = m.changeWithoutWriter(ctx, client, file, hook, apply)
+			inode, err = m.changeWithoutWriter(ctx, client, file, size, hook, apply)
 		}
 	}
 	if err == nil && size != nil {
@@ -233,9 +233,14 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 }
 
 // changeWithoutWriter recalls the writer of file, and then runs change under the locks of the file and its inode.
-func (m *Manager) changeWithoutWriter(ctx context.Context, client clientstate.Key, file object.FileID, hook namespace.BatchHook, change func(*recovery.File, *namespace.Inode) error) (inode namespace.Inode, err error) {
+// size is nil unless change sets it.
+func (m *Manager) changeWithoutWriter(ctx context.Context, client clientstate.Key, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*recovery.File, *namespace.Inode) error) (inode namespace.Inode, err error) {
+	maxSize := uint64(object.MaxLength)
+	if size != nil {
+		maxSize = *size
+	}
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
-		return m.awaitChange(ctx, entry, client, recovery.AttributeWaiter, func() (err error) {
+		return m.awaitChangeWithinSize(ctx, entry, client, recovery.AttributeWaiter, maxSize, func() (err error) {
 			if err := layoutstate.AdmitAttributeChange(entry.File, client); err != nil {
 				return err
 			}

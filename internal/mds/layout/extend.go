@@ -12,7 +12,7 @@ import (
 // ExtendFile is SetAttributes with the larger of minimumSize and the file's size.
 func (m *Manager) ExtendFile(ctx context.Context, client clientstate.Key, id object.FileID, minimumSize uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) error {
 	hasGrown := false
-	_, err := m.changeWithoutWriter(ctx, client, id, hook, func(file *recovery.File, inode *namespace.Inode) error {
+	_, err := m.changeWithoutWriter(ctx, client, id, nil, hook, func(file *recovery.File, inode *namespace.Inode) error {
 		if err := change(inode); err != nil || minimumSize <= inode.Size {
 			return err
 		}

@@ -123,7 +123,9 @@ func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file ob
 			return err
 		})
 		if err == nil && !isUnstable {
-			return m.UpdateFile(file, func(entry *filestate.Entry) error { return m.tails.AwaitQueuedWrites(entry, endOffset) })
+			// While it is beyond a hole, no other client has seen this write, so the host may repeat it.
+			err = m.UpdateFile(file, func(entry *filestate.Entry) error { return m.tails.AwaitQueuedWrites(entry, endOffset) })
+			return toStatus(err, nfs4.ErrDelay)
 		}
 		if !errors.Is(err, recovery.ErrMustWait) || errors.Is(err, errTooManyWaiters) || time.Now().After(deadline) || ctx.Err() != nil {
 			return toStatus(err, nfs4.ErrDelay)

@@ -13,6 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/tails"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -83,6 +84,11 @@ var errFlushInterrupted = errors.New("a flush of the file was interrupted")
 // awaitChange is awaitGrant for a write or a truncate of client. It first waits for interrupted
 // flushes, and avoids causing one. waiter is client, ServerWriter or AttributeWaiter.
 func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, attempt func() error) error {
+	return m.awaitChangeWithinSize(ctx, entry, client, waiter, object.MaxLength, attempt)
+}
+
+// awaitChangeWithinSize is awaitChange for a change after which the file has at most maxSize bytes.
+func (m *Manager) awaitChangeWithinSize(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, maxSize uint64, attempt func() error) error {
 	m.checkIndirectWriters(entry, client)
 	isWrite := waiter != recovery.AttributeWaiter
 	if isWrite && entry.Barrier.Marks[client] != nil {
@@ -91,7 +97,7 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 	if !isWrite {
 		m.recordOwnFlush(entry, client)
 	}
-	err := m.queueChange(ctx, entry, client, waiter, attempt)
+	err := m.queueChange(ctx, entry, client, waiter, maxSize, attempt)
 	if err == nil && waiter != recovery.ServerWriter {
 		m.tails.UpdateTail(entry, func() { entry.HiddenTail = flushbarrier.HiddenTail{} }) // It does not follow this change of the size.
 	}
@@ -121,7 +127,7 @@ func (m *Manager) recordOwnFlush(entry *filestate.Entry, client clientstate.Key)
 	}
 }
 
-func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, attempt func() error) error {
+func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, maxSize uint64, attempt func() error) error {
 	barrier := &entry.Barrier
 	// A host's late write would also undo its own truncate.
 	isBehindOwnMark := func() bool { return waiter == recovery.AttributeWaiter && barrier.Marks[client] != nil }
@@ -133,7 +139,10 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 		return waiter == client && (entry.File.IsHeldBy(client) || entry.File.InterruptedWriter == client)
 	}
 	// A grant or a change of the attributes reveals the whole size.
-	isBehindHoles := func() bool { return waiter != recovery.ServerWriter && entry.HiddenTail.HasHoles() }
+	revealedSize := uint64(object.MaxLength)
+	isBehindHoles := func() bool {
+		return waiter != recovery.ServerWriter && entry.HiddenTail.HasHoles() && entry.HiddenTail.HasHoleIn(0, revealedSize)
+	}
 	// A change of the attributes need not wait for the guard that its own recall causes.
 	awaitsGuards := waiter != recovery.AttributeWaiter || barrier.IsBehindGuard(client)
 	isBlocked := func() bool {
@@ -144,7 +153,11 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 		defer freezeTail(entry)()
 	}
 	if isBehindHoles() {
-		if err := m.awaitRelayedTail(entry); err != nil {
+		err := m.awaitRelayedTail(entry)
+		if errors.Is(err, tails.ErrHostStalled) {
+			revealedSize = maxSize // A truncate that removes the holes need not wait for their host.
+		}
+		if err != nil && (isBehindHoles() || !errors.Is(err, tails.ErrHostStalled)) {
 			return err
 		}
 	}

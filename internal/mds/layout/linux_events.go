@@ -14,6 +14,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushrecords"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/layoutrecords"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/stalls"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/tails"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -38,7 +39,10 @@ func (m *Manager) createLinuxState() {
 	})
 	m.tails = tails.NewTracker(m.ctx, tails.Config{
 		Leader: m.Leader, Files: m.Files, Namespace: m.Namespace, GetProfile: m.Sessions.GetProfile, HasClient: m.Sessions.HasClient, Logger: m.Logger,
-		GetBacklog:      func(client clientstate.Key) *flushbarrier.Backlog { return &m.getClient(client).backlog },
+		GetBacklog: func(client clientstate.Key) *flushbarrier.Backlog { return &m.getClient(client).backlog },
+		SampleStalls: func(now time.Time, client clientstate.Key) stalls.Sample {
+			return m.getClient(client).stalls.TakeSample(m.ctx, now, m.Sessions, client)
+		},
 		IncrementChange: func(entry *filestate.Entry) error { return m.recordUncommittedWrites(entry, 0, 0) },
 	})
 	m.layoutRecords = layoutrecords.NewTable(m.ctx, layoutrecords.Config{

@@ -7,7 +7,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/tails"
 )
 
 // A thread of a Linux host can sync its append before another thread has queued the preceding one, which
@@ -17,12 +16,14 @@ import (
 // The mirrors track the holes of direct writes, and filestate.Entry.RecentHoles those of all others.
 
 // awaitPendingHoles unlocks entry meanwhile. Later writes cannot prolong the wait, because their holes are beyond size.
-func (m *Manager) awaitPendingHoles(entry *filestate.Entry, client clientstate.Key, size uint64) {
-	for tails.HasPendingHole(entry, client, size) || m.hasPendingMirrorHole(entry, client, size) {
+// It returns tails.ErrHostStalled if a hole remains.
+func (m *Manager) awaitPendingHoles(entry *filestate.Entry, client clientstate.Key, size uint64) error {
+	for m.hasPendingMirrorHole(entry, client, size) {
 		if !m.SleepUnlocked(entry, flushPollInterval) {
-			return
+			return m.ctx.Err()
 		}
 	}
+	return m.tails.AwaitPendingHoles(entry, client, size)
 }
 
 // hasPendingMirrorHole unlocks entry meanwhile.

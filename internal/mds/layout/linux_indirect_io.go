@@ -87,7 +87,9 @@ func (m *Manager) getReadableSize(ctx context.Context, entry *filestate.Entry, e
 		return object.IndirectResult{Outcome: object.IndirectDelayed}
 	}
 	size := entry.HiddenTail.LimitSize(unknownClient, inode.Size)
-	m.awaitPendingHoles(entry, unknownClient, size)
+	if m.awaitPendingHoles(entry, unknownClient, size) != nil {
+		return object.IndirectResult{Outcome: object.IndirectDelayed}
+	}
 	return object.IndirectResult{Outcome: object.IndirectDone, Size: size}
 }
 

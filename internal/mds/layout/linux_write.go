@@ -8,6 +8,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -31,10 +32,11 @@ func (m *Manager) commitPrefix(client clientstate.Key, file object.FileID, endOf
 		marks.RecordServerFlush(entry, client)
 		m.Files.Unlock(entry)
 	}
-	return m.tails.CommitPrefix(client, file, endOffset)
+	return toStatus(m.tails.CommitPrefix(client, file, endOffset), nfs4.ErrDelay)
 }
 
-// LimitSize implements nfsserver.Layouts. It waits for the pending holes below its result.
+// LimitSize implements nfsserver.Layouts. It waits for the pending holes below its result. The hole of a stalled host
+// limits that result instead, because a listing or a push concerns other files too. RefreshAttributes waits for that one.
 func (m *Manager) LimitSize(client clientstate.Key, file object.FileID, size uint64) uint64 {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
@@ -42,7 +44,9 @@ func (m *Manager) LimitSize(client clientstate.Key, file object.FileID, size uin
 	}
 	defer m.Files.Unlock(entry)
 	size = entry.HiddenTail.LimitSize(client, size)
-	m.awaitPendingHoles(entry, client, size)
+	if m.awaitPendingHoles(entry, client, size) != nil {
+		return min(size, m.tails.FindPendingHole(entry, client))
+	}
 	return size
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushrecords"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/layoutrecords"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/marks"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/stalls"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/tails"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -39,10 +40,10 @@ const holdTimeout = 3 * time.Second
 
 // Sessions is what the Manager needs to know about clients.
 type Sessions interface {
+	stalls.Sessions
 	GetCertificate(clientstate.Key) (serial hostcert.Serial, found bool)
 	GetLeasePeriod() time.Duration
 	IsInGrace(clientstate.Key) bool
-	HasClient(clientstate.Key) bool
 	GetHost(clientstate.Key) netip.Addr
 	GetProfile(clientstate.Key) clientstate.Profile
 	GetDataPath(clientstate.Key) clientstate.DataPath

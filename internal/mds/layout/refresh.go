@@ -8,7 +8,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/tails"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -41,6 +40,11 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key,
 	if err := m.awaitFlushes(ctx, entry, client); err != nil {
 		return 0, toStatus(err, nfs4.ErrDelay)
 	}
+	if inode, err := m.Namespace.GetInode(file); err == nil {
+		if err := m.tails.AwaitPendingHoles(entry, client, inode.Size); err != nil {
+			return 0, toStatus(err, nfs4.ErrDelay)
+		}
+	}
 	return m.refreshInode(ctx, entry, client)
 }
 
@@ -53,7 +57,7 @@ func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
 	}
 	defer m.Files.Unlock(entry)
 	return entry.File.MayHaveUncommittedWrites() || entry.File.AwaitsCandidate() ||
-		len(entry.Barrier.Marks) > 0 || tails.HasPendingHole(entry, 0, object.MaxLength)
+		len(entry.Barrier.Marks) > 0 || m.tails.FindPendingHole(entry, 0) < object.MaxLength
 }
 
 // MayBeFlushedTo reports whether a Linux host may be writing a mirror of file on store.

@@ -68,8 +68,8 @@ func freezeTail(entry *filestate.Entry) (unfreeze func()) {
 }
 
 // awaitRelayedTail precedes a grant or a change of the attributes, which reveals the hidden tail. If only
-// relayed hosts are flushing, it waits for the WRITEs that they have queued, as their COMMIT would. A host that
-// has stopped thus does not block the file: its holes are unsaved data, as on any NFS server. It unlocks entry meanwhile.
+// relayed hosts are flushing, it waits for the WRITEs that they have queued, as their COMMIT would.
+// It unlocks entry meanwhile.
 func (m *Manager) awaitRelayedTail(entry *filestate.Entry) error {
 	var endOffset uint64
 	for _, writer := range entry.HiddenTail.ListWriters() {

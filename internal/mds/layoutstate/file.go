@@ -39,7 +39,9 @@ type ServerWriteState struct {
 	// TailWaiterCount is the number of requests that need a HiddenTail without holes.
 	TailWaiterCount int
 	RecentHoles     map[clientstate.Key]*coverage.RecentHoles
-	PendingWrites   []PendingWrite
+	// IsHolePollScheduled means that a task observes the hosts of the pending RecentHoles.
+	IsHolePollScheduled bool
+	PendingWrites       []PendingWrite
 	// WriteQueue holds the pending writes that wait only for the grant, in the order of their arrival.
 	WriteQueue []*PendingWrite
 }

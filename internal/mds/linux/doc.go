@@ -13,7 +13,7 @@
 //   - flushbarrier decides, without I/O, when a request waits for unsaved pages, and when their write-back is refused.
 //   - flushquery asks the mirrors what they have received.
 //   - marks sets and ends those waits, and flushrecords stores them.
-//   - tails hides the holes of a flush through the metadata server.
+//   - tails hides the holes of a flush through the metadata server, and stalls stops its timeouts for a silent host.
 //   - layoutrecords recalls the layouts from before a restart.
 //
 // The files linux_*.go of those two packages apply the results to a compound or a grant.

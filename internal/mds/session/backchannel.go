@@ -139,12 +139,13 @@ func (m *Manager) GetReceiveTime(key clientstate.Key) (latestTime time.Time) {
 	return latestTime
 }
 
+func (s *session) hasBackchannel() bool { return s.findCallbackConnection() != nil }
+
 func (s *session) getStatusFlags() uint32 {
-	hasBackchannel := func(s *session) bool { return s.findCallbackConnection() != nil }
 	switch {
-	case hasBackchannel(s):
+	case s.hasBackchannel():
 		return 0
-	case slices.ContainsFunc(s.client.getSessions(), hasBackchannel):
+	case slices.ContainsFunc(s.client.getSessions(), (*session).hasBackchannel):
 		return nfs4.SequenceCallbackPathDownSession
 	}
 	return nfs4.SequenceCallbackPathDown | nfs4.SequenceCallbackPathDownSession
@@ -192,6 +193,24 @@ func (m *Manager) NotifyLock(ctx context.Context, key clientstate.Key, file obje
 	return m.sendFileCallback(ctx, key, file, &nfs4.CallbackNotifyLockArgs{FileHandle: handle, Owner: nfs4.StateOwner{ClientID: m.GetClientID(key), Owner: owner}}, nil)
 }
 
+// PingClient sends a CB_SEQUENCE alone, and waits for the reply.
+func (m *Manager) PingClient(ctx context.Context, key clientstate.Key) error {
+	return m.sendFileCallback(ctx, key, 0, nil, nil)
+}
+
+// LacksBackchannel reports whether a client has an open connection, but none that carries callbacks.
+func (m *Manager) LacksBackchannel(key clientstate.Key) bool {
+	c := m.findClient(key)
+	if c == nil {
+		return false
+	}
+	sessions := c.getSessions()
+	isConnected := func(s *session) bool {
+		return slices.ContainsFunc(*s.bindings.Load(), func(b binding) bool { return !b.connection.IsClosed() })
+	}
+	return slices.ContainsFunc(sessions, isConnected) && !slices.ContainsFunc(sessions, (*session).hasBackchannel)
+}
+
 func (m *Manager) sendFileCallback(ctx context.Context, key clientstate.Key, file object.FileID, args nfs4.Args, result xdr.Value) error {
 	c := m.findClient(key)
 	if c == nil {
@@ -211,7 +230,9 @@ func (s *session) sendCallback(ctx context.Context, args nfs4.Args, result xdr.V
 	sequence := &nfs4.CallbackSequenceArgs{SessionID: s.id, HighestSlotID: b.limits.MaxRequests - 1, ReferringCalls: referringCalls}
 	compound := &nfs4.Compound{MinorVersion: b.minorVersion, IsCallback: true}
 	compound.Add(sequence, new(nfs4.CallbackSequenceResult))
-	compound.Add(args, result)
+	if args != nil {
+		compound.Add(args, result)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(b.path.Load().ctx, cancel)()

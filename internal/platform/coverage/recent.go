@@ -60,6 +60,14 @@ func (r *RecentHoles) FindPendingHole(now time.Time) uint64 {
 	return NoHole
 }
 
+// HasHoles reports whether a hole remains whose FillTimeout has not been found to be over.
+func (r *RecentHoles) HasHoles() bool { return r.content.GetContiguousLength() < r.content.GetLength() }
+
+// HasRunningTimeout reports whether FindPendingHole can find a hole at any time.
+func (r *RecentHoles) HasRunningTimeout() bool {
+	return r.content.GetContiguousLength() < r.getSyncedLength()
+}
+
 func (r *RecentHoles) getSyncedLength() uint64 {
 	if len(r.syncs) == 0 {
 		return 0

@@ -10,7 +10,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// queuedWriteTimeout exceeds the time between two WRITEs that a host has queued for the metadata server.
+// queuedWriteTimeout exceeds the time between two WRITEs that a running host has queued for the metadata server.
 const queuedWriteTimeout = 2 * time.Second
 
 // HiddenTail is the end of a file that Linux hosts are flushing through the metadata server. The WRITEs of a flush
@@ -138,6 +138,20 @@ type HoleWait struct {
 	// overtakingWriteCount is the number of WRITEs of a Backlog since the latest WRITE for a hole.
 	overtakingWriteCount uint64
 	finishedCountByHost  map[clientstate.Key]uint64
+	stallDurationByHost  map[clientstate.Key]time.Duration
+}
+
+// ObserveStalls precedes IsOver, for each host that is flushing the file. It extends the timeout
+// by the growth of totalDuration, the sum of that host's stalls, since the previous call.
+func (w *HoleWait) ObserveStalls(now time.Time, host clientstate.Key, totalDuration time.Duration) {
+	if w.stallDurationByHost == nil {
+		w.stallDurationByHost = map[clientstate.Key]time.Duration{}
+	}
+	previousDuration, isKnown := w.stallDurationByHost[host]
+	if w.deadline = w.deadline.Add(max(0, totalDuration-previousDuration)); !isKnown || w.deadline.Sub(now) > queuedWriteTimeout {
+		w.deadline = now.Add(queuedWriteTimeout)
+	}
+	w.stallDurationByHost[host] = totalDuration
 }
 
 // HasHoles reports whether holes remained at the latest call of IsOver.

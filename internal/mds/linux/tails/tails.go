@@ -7,6 +7,7 @@ package tails
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"syscall"
@@ -16,14 +17,19 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/stalls"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // pollInterval separates the checks for the end of queued writes.
 const pollInterval = 20 * time.Millisecond
+
+// ErrHostStalled is recovery.ErrMustWait for a hole whose host does not show that it is running.
+var ErrHostStalled = fmt.Errorf("a stalled host may have queued writes for a hole: %w", recovery.ErrMustWait)
 
 // Config holds the dependencies of a Tracker.
 type Config struct {
@@ -33,6 +39,8 @@ type Config struct {
 	GetProfile func(clientstate.Key) clientstate.Profile
 	HasClient  func(clientstate.Key) bool
 	GetBacklog func(clientstate.Key) *flushbarrier.Backlog
+	// SampleStalls is stalls.Meter.TakeSample for a host.
+	SampleStalls func(time.Time, clientstate.Key) stalls.Sample
 	// IncrementChange increments the change attribute of a file.
 	IncrementChange func(*filestate.Entry) error
 	Logger          *slog.Logger
@@ -86,18 +94,27 @@ func TrackPendingWrite(entry *filestate.Entry, write layoutstate.PendingWrite) (
 }
 
 // AwaitQueuedWrites precedes a reply that makes the writes up to endOffset synced. It unlocks entry meanwhile.
+// The holes stay hidden if it returns ErrHostStalled.
 func (t *Tracker) AwaitQueuedWrites(entry *filestate.Entry, endOffset uint64) error {
 	tail := &entry.HiddenTail
 	fillsHole := func(write layoutstate.PendingWrite) bool {
 		return tail.HasHoleIn(write.Offset, min(write.EndOffset, endOffset))
 	}
 	wait := flushbarrier.HoleWait{EndOffset: endOffset}
-	for !wait.IsOver(time.Now(), tail, slices.ContainsFunc(entry.PendingWrites, fillsHole)) {
+	startTime := time.Now()
+	for now, isStalled := startTime, false; !wait.IsOver(now, tail, slices.ContainsFunc(entry.PendingWrites, fillsHole)); {
+		if isStalled {
+			return ErrHostStalled
+		}
 		if !t.SleepUnlocked(entry, pollInterval) {
 			return t.ctx.Err()
 		}
+		now = time.Now()
 		for _, writer := range tail.ListWriters() {
-			wait.ObserveBacklog(time.Now(), writer, t.GetBacklog(writer))
+			sample := t.SampleStalls(now, writer)
+			isStalled = isStalled || sample.HasOutlastedTimeout(startTime, now)
+			wait.ObserveStalls(now, writer, sample.TotalDuration)
+			wait.ObserveBacklog(now, writer, t.GetBacklog(writer))
 		}
 	}
 	if !wait.HasHoles() {
