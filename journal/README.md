@@ -278,6 +278,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [The write-back of a killed Linux write](killed-linux-writes.md)
 - [Appends under a separate lock file](lock-file-appends.md)
 - [An overtaken relayed WRITE](overtaken-relayed-write.md)
+- [Zeros beside a stalled relayed host](stalled-relayed-host.md)
 - [Client profiles](client-profiles.md)
 - [Making the stock Linux client work](linux-client.md)
 - [Making close mean saved on Linux](linux-close.md)

@@ -41,6 +41,6 @@ It still expires if a grant or a truncate is waiting for it, because the delayed
 
 With over 300 runnable threads on 32 cores, `linux/header-write-reveals-hidden-tail` once read 2 MiB of zeros from a mount with `sync`. In one of five throttled runs, three of which were ended early, a COMMIT
 arrived before an earlier WRITE of the same `write`, and timed out while the guest was silent. We infer that the periodic write-back had sent it. The WRITE came within the
-reader's 2 s, so none of those runs gave zeros. Gaps in the XIDs could prolong that wait, but not for a call without a slot. That was not built.
+reader's 2 s, so none of those runs gave zeros. Gaps in the XIDs could prolong that wait, but not for a call without a slot. That was not built. The timeouts now [stop during a stall](stalled-relayed-host.md).
 
 **Tests:** `TestFollowerReadsNoHoleOfAnOvertakenRelayedWrite`, `TestBacklogProlongsHoleWait` and `TestOnlyDelayedWritePostponesExpiry`.
