@@ -235,7 +235,7 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 // changeWithoutWriter recalls the writer of file, and then runs change under the locks of the file and its inode.
 // size is nil unless change sets it.
 func (m *Manager) changeWithoutWriter(ctx context.Context, client clientstate.Key, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*recovery.File, *namespace.Inode) error) (inode namespace.Inode, err error) {
-	maxSize := uint64(object.MaxLength)
+	maxSize := object.MaxLength
 	if size != nil {
 		maxSize = *size
 	}

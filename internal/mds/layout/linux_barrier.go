@@ -139,7 +139,7 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 		return waiter == client && (entry.File.IsHeldBy(client) || entry.File.InterruptedWriter == client)
 	}
 	// A grant or a change of the attributes reveals the whole size.
-	revealedSize := uint64(object.MaxLength)
+	revealedSize := object.MaxLength
 	isBehindHoles := func() bool {
 		return waiter != recovery.ServerWriter && entry.HiddenTail.HasHoles() && entry.HiddenTail.HasHoleIn(0, revealedSize)
 	}
