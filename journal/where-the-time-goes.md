@@ -1,7 +1,7 @@
 # Where the nightly run's time goes
 
-The nightly run at the lab's counts, at 96f6cf01, on one virtual machine with 32 AMD EPYC cores. **tmpfs stands in for separate disks**, and 105 processes stand in for the lab's
-machines. No separate machines were available. Other tenants took 2 to 13% of the CPU time during the load.
+The nightly run at the lab's counts, at 130da974, on one virtual machine with 32 AMD EPYC cores. **tmpfs stands in for separate disks**, and 105 processes stand in for the lab's
+machines. No separate machines were available. Other tenants took under 0.2% of the CPU time.
 
 ```sh
 TMPDIR=/dev/shm bench/nightly_phases.py --clients 1200 --open-files 25000 --data-servers 90 --mds-members 3 --grace-period 15s --duration 15s --rate 60000
@@ -9,39 +9,41 @@ TMPDIR=/dev/shm bench/nightly_phases.py --clients 1200 --open-files 25000 --data
 
 ## The table
 
-This is the run with the median stall, of three. It took 33.6 s. The cells are CPU seconds in user mode / in the kernel / of threads that waited for a core.
-With tmpfs, the kernel's share is mostly the network and the copies to memory, which were not separated. No time was spent waiting for a disk.
+This is the run with the median stall, of three. **It took 31.4 s, and the limit is about 26.2 s.** The cells of each role are CPU seconds in user mode / in the kernel / of threads that waited for a core,
+over the whole phase. With tmpfs, the kernel's share is mostly the network and the copies to memory, which were not separated. No time was spent waiting for a disk.
 
-| Phase | Seconds | Clients | Data servers | MDS members | Idle cores | Half; 90%; last |
-|---|---|---|---|---|---|---|
-| Start of the servers | 2.2 | | 1.5 / 1.6 / 2.1 | 2.0 / 2.2 / 3.3 | 88% | Not measured |
-| 25,000 opens, and 2 s of load | 5.5 | 19 / 20 / 48 | 17 / 22 / 70 | 22 / 9 / 24 | 31% | Not measured |
-| Load | 5.7 | 27 / 24 / 53 | 23 / 22 / 48 | 8 / 2 / 12 | 19% | All clients stop at a fixed time. |
-| Restart, and the rest of the load | 7.3 | 29 / 27 / 77 | 28 / 33 / 100 | 38 / 10 / 37 | 18% | Reclaims: 0.42 s; 0.56 s; 0.55 s by the MDS, and 15.4 s for the dead client's files |
-| Closes, grace and repairs | 8.3 | 5 / 4 / 10 | 15 / 8 / 24 | 11 / 6 / 9 | 80% | Not measured |
-| Check of every byte | 4.0 | Not sampled | Not sampled | Not sampled | 57% | Not measured |
+| Phase | Seconds | Limit | Clients | Data servers | MDS members | Idle cores | Half; 90%; last of the clients, in seconds |
+|---|---|---|---|---|---|---|---|
+| Start of the servers | 1.8 | 0.2 | | 1.4 / 1.1 / 1.9 | 1.5 / 1.8 / 2.4 | 86% | No client runs. |
+| 25,000 opens, and 2 s of load | 4.7 | 4.1 | 20 / 20 / 35 | 16 / 18 / 39 | 23 / 9 / 16 | 28% | Opens: 1.41; 2.05; 2.13 |
+| Load | 5.6 | 5.6 | 29 / 28 / 42 | 22 / 20 / 27 | 7 / 2 / 9 | 17% | All write for a fixed time. |
+| Restart, and the rest of the load | 7.4 | 7.4 | 38 / 34 / 60 | 30 / 28 / 43 | 45 / 14 / 24 | 17% | Each client's longest write: 0.62; 0.80; 1.15 |
+| Closes, grace and repairs | 8.1 | 7.5 | 4 / 4 / 8 | 13 / 8 / 19 | 9 / 5 / 7 | 82% | Closes: 0.22; 0.48; 0.50. The dead client's files: 15.1 after the kill |
+| Check of every byte | 3.3 | 1.4 | Not sampled | Not sampled | Not sampled | 57% | 0.84; 1.33; 1.45 |
 
-The reclaims are sampled through `status`, about every 0.14 s. A write with its commit took 145 ms at the median and 3.0 s at the 99th percentile, and the longest stall was 5.3 s.
+A write with its commit took 42 ms at the median and 0.51 s at the 99th percentile. The live clients had all reclaimed 0.40 s after the start of the new term, by the MDS's clock. Samples of `status`
+found under half of them done at 0.21 s after the kill, and 97% at 0.44 s.
 
-**The limit.** The load is an open loop of 15 s, and the dead client's grace period ends 15 s after the kill at 7.6 s. So the load, the closes and the repairs cannot end before 22.6 s, and
-they took 23.3 s. The figure that can improve is the stall. By estimate, 25,000 reclaims at the 20 µs of [a batched commit](../docs/performance.md#metadata-server) need 0.5 CPU seconds, or 0.06 s on a
-member's 8 threads, after the election. The reclaims took nine times that, and the longest stall over 80 times.
+**The limit.** The load is an open loop of 15 s, and the dead client's grace period ends 15 s after the kill at 7.5 s. So the load, the closes and the repairs cannot end before 22.5 s. For the start, the opens
+and the check, the limit is their measured CPU time on 32 busy cores, so it assumes no cheaper code. The figure that can improve is the stall. By estimate, 25,000 reclaims at the 20 µs of
+[a batched commit](../docs/performance.md#metadata-server) need 0.5 CPU seconds, or 0.06 s on a member's 8 threads, after the election. The reclaims took seven times that, and the longest stall 20 times.
 
-**Why the last ones were last.** The dead client's files wait for its grace period, by design. The live clients had all reclaimed after 0.55 s, so the other 4.7 s of the stall are
-backlog. A saved write costs about 310 µs of CPU time, half of it in the clients and nearly half in the data servers. That leaves little to catch up with: in both load phases,
-threads waited for a core for longer than they ran. The machine is busy rather than waiting, and the stall varies with the stolen time.
+**Why the last ones were last.** The dead client's files wait for its grace period, by design. Each process of the benchmark opens, closes and checks 32 clients at a time, so there the last are those that it starts last.
+After the restart, the stall beyond the reclaims is backlog: writes to one file cannot overlap, and their schedule does not pause. Which clients had the longest writes was not traced. A saved write costs about 320 µs of CPU time,
+half of it in the clients, which leaves little to catch up with. The machine is busy rather than waiting. When other tenants took up to 13% of it, at 96f6cf01, the stalls were 2.2 to 5.6 s.
 
 ## The cost of the fixes since 4edff959
 
-Runs alternated, and are listed in order. None had a wrong byte, an error or a needless repair. The differences lie within the noise.
+Runs alternated, and are listed in order. None had a wrong byte, an error or a needless repair. The fixes take about 1% more CPU time, and the other differences lie within the noise.
 
-| Nightly run | 4edff959 | 96f6cf01 |
+| Nightly run | 4edff959 | 130da974 |
 |---|---|---|
-| Saved writes/s, of 4 KiB with one commit each | 43,251; 57,668; 58,952 | 57,822; 56,313; 59,552 |
-| 99th percentile, s | 10.2; 2.0; 1.5 | 3.6; 3.0; 0.9 |
-| Longest stall, s | 12.3; 4.2; 2.9 | 5.6; 5.3; 2.2 |
-| CPU seconds of the whole run | 603; 557; 559 | 563; 553; 565 |
-| Stolen seconds in both load phases | 55; 37; 25 | 34; 42; 18 |
+| Saved writes/s, of 4 KiB with one commit each | 59,464; 59,819; 59,816 | 59,741; 59,770; 59,742 |
+| 99th percentile, s | 1.18; 0.57; 0.51 | 0.60; 0.49; 0.51 |
+| Longest stall, s | 2.52; 1.20; 1.07 | 1.38; 1.12; 1.19 |
+| CPU seconds of the whole run | 642; 570; 567 | 577; 576; 576 |
+
+An earlier series on a busy host gave stalls of 12.3, 4.2 and 2.9 s for 4edff959, and of 5.6, 5.3 and 2.2 s for 96f6cf01.
 
 These are seconds through one FUSE mount, on tmpfs. Other tenants starved the first three of the six runs, so only the last of each version is comparable.
 
