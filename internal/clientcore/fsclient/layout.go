@@ -55,6 +55,8 @@ type layout struct {
 	isSizeKnown bool
 	// isVersionKnown means that the version was fetched with the grant, so each later one results from this client's writes.
 	isVersionKnown bool
+	// writeThroughEnd is zero without nfs4.FlexFilesWriteThrough, and otherwise the time from which the server is asked again.
+	writeThroughEnd time.Time
 	// hasDrainTimer means that the cancellation of ctx is scheduled.
 	hasDrainTimer bool
 	isEnded       bool
@@ -87,6 +89,9 @@ func decodeLayout(result *nfs4.LayoutGetResult) (*layout, error) {
 		isReadable: wire.IOMode == nfs4.IOModeRead || wire.FlexFiles.Flags&nfs4.FlexFilesNoReadIO == 0,
 		devices:    make([]nfs4.DeviceID, len(mirrors)),
 		mirrors:    make([]mirrorio.Mirror, len(mirrors)),
+	}
+	if wire.FlexFiles.Flags&nfs4.FlexFilesWriteThrough != 0 {
+		decoded.writeThroughEnd = time.Now().Add(writeThroughDuration)
 	}
 	for index, mirror := range mirrors {
 		decoded.devices[index] = mirror.DataServers[0].DeviceID

@@ -3,6 +3,7 @@ package fsclient
 import (
 	"context"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +41,8 @@ type writeState struct {
 	attributeChangeCount int
 	saveTimer            *time.Timer
 	isSaveScheduled      bool
+	// overwriteCount counts the overwrites under nfs4.FlexFilesWriteThrough, and publishedCount those that PublishOverwrites has handled.
+	overwriteCount, publishedCount atomic.Uint64
 }
 
 func (w *writeState) canAccept() bool { return w.attributeChangeCount == 0 && w.log.CanAccept() }
@@ -67,6 +70,8 @@ func (f *File) write(ctx context.Context, data []byte, offset uint64, mode write
 	end, count, err = f.retainData(ctx, data, offset, mode)
 	if err == nil && f.flag&(os.O_SYNC|syscall.O_DSYNC) != 0 {
 		err = f.sync(ctx)
+	} else if err == nil && f.state.client.getKernelCache() == nil {
+		f.PublishOverwrites(ctx, func() bool { return false })
 	}
 	return end, count, err
 }
@@ -123,6 +128,9 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 			if reservedBytes = int64(pieceSize); !s.client.unsavedMemory.TryAddUsage(reservedBytes) {
 				continue
 			}
+		}
+		if !s.layouts.write.writeThroughEnd.IsZero() && offset < s.getSize() {
+			s.writes.overwriteCount.Add(1)
 		}
 		var retainedCount int
 		if writeTime := time.Now().UnixNano(); isAppend {

@@ -211,6 +211,12 @@ func (p *pageContents) beginDrop(r byteRange) (endDrop func()) {
 	}
 }
 
+func (p *pageContents) isDropping() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.filledByDrop) > 0
+}
+
 // isDroppingSeveralPages reports whether an invalidation of more than one page is in progress.
 func (p *pageContents) isDroppingSeveralPages() bool {
 	p.mutex.Lock()

@@ -160,6 +160,11 @@ func (n *node) mayAwaitOtherResize() bool {
 	return activity.holder == settingHolder || activity.holder == resizingHolder && n.pushes.truncateCount.Load() == 0
 }
 
+// mayBlockOtherHost belongs to a WRITE. It reports whether a push or an announcement can be waiting for that request's lock of the inode or of a page.
+func (n *node) mayBlockOtherHost() bool {
+	return n.inodeLock.hasWaitingLoan() || n.pushes.isPending(math.MaxUint64) && (n.pages.isDropping() || n.mayHaveExcessSize())
+}
+
 func (n *node) hasLocalChange() bool {
 	activity, _ := n.inodeLock.watchActivity()
 	opens := n.listOpens()

@@ -99,6 +99,26 @@ func (m *Manager) startRecall(entry *filestate.Entry, client clientstate.Key, la
 	go m.repeatRecall(client, entry.File.ID, layout, makeStateID(layout))
 }
 
+// RecallWriteBack implements nfsserver.Layouts. A silent writer delays only the calls within holdTimeout after the start of its recall.
+func (m *Manager) RecallWriteBack(ctx context.Context, client clientstate.Key, file object.FileID) {
+	entry := m.Files.LockIfActive(file)
+	if entry == nil {
+		return
+	}
+	intent := entry.File.Intent
+	layout := entry.Layouts[intent.Client]
+	if !intent.UsesWriteBack || intent.Client == client || layout == nil || !layout.HasWrite {
+		m.unlock(entry)
+		return
+	}
+	m.startRecall(entry, intent.Client, layout)
+	deadline := layout.RecallTime.Add(holdTimeout)
+	m.unlock(entry)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	m.awaitRecall(ctx, intent.Client, file)
+}
+
 // abandonLayout ends a layout that its client will not return.
 func (m *Manager) abandonLayout(entry *filestate.Entry, client clientstate.Key) {
 	m.marks.SuspectWriter(entry, client)

@@ -112,6 +112,7 @@ func (c *compound) planPush(arguments nfs4.Args) {
 	open, isOpen := arguments.(*nfs4.OpenArgs)
 	if isOpen {
 		c.recordFollowedFile(open)
+		c.prepareKernelCache(open)
 	}
 	if isOpen && open.Claim == nfs4.ClaimPrevious && open.ShareAccess&nfs4.ShareAccessPush != 0 {
 		planned.clients = []clientstate.Key{c.client}
@@ -133,6 +134,16 @@ func (c *compound) planPush(arguments nfs4.Args) {
 		if !planned.isAwaited {
 			c.reclaimPushCount.Add(1)
 		}
+	}
+}
+
+// prepareKernelCache follows an OPEN. It ends the changes that have begun without regard to that open, before the mount's kernel can use it.
+func (c *compound) prepareKernelCache(open *nfs4.OpenArgs) {
+	if open.ShareAccess&nfs4.ShareAccessPush == 0 || open.Claim == nfs4.ClaimPrevious {
+		return
+	}
+	if open.ShareAccess&nfs4.ShareAccessBoth == nfs4.ShareAccessBoth {
+		c.layouts.RecallWriteBack(c.ctx, c.client, c.current.file) // The next layout has nfs4.FlexFilesWriteThrough.
 	}
 }
 

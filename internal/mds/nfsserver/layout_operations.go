@@ -73,6 +73,10 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 			c.current.isWritten = true
 		}
 	}
+	// This check follows the grant, so a concurrent OPEN that it misses recalls the layout.
+	if err == nil && isWrite && c.profile.Has(clientstate.UsesWriteBack) && c.opens.MayBeMappedElsewhere(c.client, inode.ID) {
+		result.Layouts[0].FlexFiles.Flags |= nfs4.FlexFilesWriteThrough
+	}
 	if err == nil && isWrite && !result.IsCommitOnly() {
 		// The layout lets the client change the content without a commit.
 		err = c.namespace.ClearSetIDBits(c.credentials, inode.ID)

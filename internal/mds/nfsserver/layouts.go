@@ -90,6 +90,8 @@ type Layouts interface {
 	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) (minimumSize uint64, err error)
 	// FinalizeSize ends the writes of other clients that could later extend the size that a Linux host gets at its OPEN for writing.
 	FinalizeSize(ctx context.Context, client clientstate.Key, file object.FileID) error
+	// RecallWriteBack makes another Go or FUSE client save its writes and return its layout. It waits for a limited time, and revokes nothing.
+	RecallWriteBack(ctx context.Context, client clientstate.Key, file object.FileID)
 	// QuerySyncedSize returns the size that RefreshAttributes would give, or 0 if no mirror can tell. It waits for no flush.
 	QuerySyncedSize(ctx context.Context, file object.FileID) uint64
 	// HasOfflineMirror reports whether a write layout of file would start a repair.

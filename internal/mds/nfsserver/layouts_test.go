@@ -157,6 +157,8 @@ func (f *fakeLayouts) SetAttributes(_ context.Context, client clientstate.Key, f
 
 func (f *fakeLayouts) FinalizeSize(context.Context, clientstate.Key, object.FileID) error { return nil }
 
+func (f *fakeLayouts) RecallWriteBack(context.Context, clientstate.Key, object.FileID) {}
+
 func (f *fakeLayouts) AwaitCapture(namespace.TypedID) {}
 
 func (f *fakeLayouts) CopyFile(context.Context, clientstate.Key, object.FileID, object.FileID, namespace.BatchHook, func(*namespace.Inode, uint64) error) error {

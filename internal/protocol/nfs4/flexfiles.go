@@ -10,6 +10,8 @@ const (
 	FlexFilesWriteOneMirror
 	// FlexFilesCommitOnly is private. The layout's handles permit no write, so its grant has kept the set-ID bits.
 	FlexFilesCommitOnly = 1 << 29
+	// FlexFilesWriteThrough is private. Another host can store to a mapping of the file, so an overwrite must be saved and pushed before it returns.
+	FlexFilesWriteThrough = 1 << 28
 )
 
 // codeFlexFilesBody codes LayoutTypeFlexFiles followed by an opaque body.
