@@ -49,8 +49,8 @@ type pendingPushes struct {
 	latestChange uint64
 	// previousChanges holds, for each such push, the change that it follows.
 	previousChanges []uint64
-	// truncateCount counts those of them that end an announced truncate.
-	truncateCount atomic.Int32
+	// truncateOffsets holds the start of the changed bytes for those of them that end an announced truncate.
+	truncateOffsets []uint64
 	// isStalled means that a revocation has replaced a push that outlasted the lease, as behind a fill during an outage. It applies the later ones too.
 	isStalled atomic.Bool
 }
@@ -72,17 +72,32 @@ func (p *pendingPushes) addPush(change uint64) (remove func()) {
 	})
 }
 
-// addVersion is addPush that also maintains truncateCount.
+// addVersion is addPush that also maintains truncateOffsets.
 func (p *pendingPushes) addVersion(version coherence.FileVersion) (remove func()) {
 	removePush := p.addPush(version.Change)
 	if version.TruncateID == 0 {
 		return removePush
 	}
-	p.truncateCount.Add(1)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.truncateOffsets = append(p.truncateOffsets, version.StartOffset)
 	return sync.OnceFunc(func() {
 		removePush()
-		p.truncateCount.Add(-1)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		index := slices.Index(p.truncateOffsets, version.StartOffset)
+		p.truncateOffsets = slices.Delete(p.truncateOffsets, index, index+1)
 	})
+}
+
+// findTruncateOffset returns the smallest of truncateOffsets.
+func (p *pendingPushes) findTruncateOffset() (offset uint64, isFound bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.truncateOffsets) == 0 {
+		return 0, false
+	}
+	return slices.Min(p.truncateOffsets), true
 }
 
 func (p *pendingPushes) isPending(change uint64) bool {
@@ -103,7 +118,9 @@ func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVers
 		return false
 	case version.Kind == coherence.PushAnnouncement:
 		return fs.handleAnnouncement(n, version.TruncateID)
-	case version.Kind == coherence.PushResizeConfirmation && n.mayAwaitOtherResize(), version.Kind == coherence.PushGrantConfirmation && n.hasLocalChange():
+	case version.Kind == coherence.PushResizeConfirmation && n.mayAwaitOtherResize():
+		return fs.dropPagesOfPendingTruncate(ctx, n)
+	case version.Kind == coherence.PushGrantConfirmation && n.hasLocalChange():
 		return false
 	case version.Kind != coherence.PushChange:
 		// A local truncate blocks raises and write-backs, and can be waiting for the lock that the other host's fsync holds.
@@ -157,7 +174,8 @@ func (n *node) runBesideLocalChanges(ctx context.Context, truncateID uint64, wor
 // An allocation waits for no truncate, because the truncating host confirms it at once.
 func (n *node) mayAwaitOtherResize() bool {
 	activity, _ := n.inodeLock.watchActivity()
-	return activity.holder == settingHolder || activity.holder == resizingHolder && n.pushes.truncateCount.Load() == 0
+	_, hasTruncate := n.pushes.findTruncateOffset()
+	return activity.holder == settingHolder || activity.holder == resizingHolder && !hasTruncate
 }
 
 // mayBlockOtherHost belongs to a WRITE. It reports whether a push or an announcement can be waiting for that request's lock of the inode or of a page.

@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 )
 
 // When a reply lowers its size, the kernel zeroes the rest of the last page in place, although a pipe, a socket or a read can be using
@@ -97,6 +101,51 @@ func (p *pageContents) mayHaveZeroedWrite(offset uint64, data []byte) bool {
 		zeroed := byteRange{reply.size, byteRange{reply.size, reply.size}.expandToPages().end}.intersect(newByteRange(offset, len(data)))
 		return zeroed.start < zeroed.end && len(bytes.Trim(data[zeroed.start-offset:zeroed.end-offset], "\x00")) == 0
 	})
+}
+
+// dropPagesOfPendingTruncate precedes the confirmation of another host's truncate whose push is blocked by a local one. Without
+// those pages, a transfer waits for a fill. The drop of a dirty page cannot end before the local truncate, which waits for the other host.
+func (fs *fileSystem) dropPagesOfPendingTruncate(ctx context.Context, n *node) (isPending bool) {
+	offset, isFound := n.pushes.findTruncateOffset()
+	if !isFound || offset >= n.pages.getSizes().max {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, coherence.PushTimeout/2)
+	defer cancel()
+	// The page with the new end is the likeliest to be dirty, and must not delay the others.
+	pageEnd := byteRange{offset, offset}.expandToPages().end
+	var drops sync.WaitGroup
+	drops.Go(func() { fs.dropPagesUnlessBlocked(ctx, n, byteRange{offset, pageEnd}) })
+	fs.dropPagesUnlessBlocked(ctx, n, newOpenRange(pageEnd))
+	drops.Wait()
+	return ctx.Err() != nil
+}
+
+// dropPagesUnlessBlocked leaves the drop running if ctx ends, or if it sleeps in the kernel after appendTimeout.
+func (fs *fileSystem) dropPagesUnlessBlocked(ctx context.Context, n *node, r byteRange) {
+	threadIDs, dropped := make(chan uint32, 1), make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		threadIDs <- uint32(syscall.Gettid())
+		err := fs.dropPages(n, r)
+		close(dropped)
+		runtime.UnlockOSThread()
+		if err = errors.Join(err, n.saveDroppedPages(context.Background())); err != nil {
+			fs.logger.Warn("a transfer can give truncated bytes", "file", n.id, "error", err)
+		}
+	}()
+	for threadID := <-threadIDs; ; {
+		select {
+		case <-dropped:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(appendTimeout):
+			if state := readThreadProgress(threadID).state; state == "D" || state == "" {
+				return
+			}
+		}
+	}
 }
 
 // discardTruncatedPages follows this host's truncate to size. If the client already knows of another host's later extension, the
