@@ -58,6 +58,15 @@ func (fs *fileSystem) updateGate(n *node, change func(*truncateGate)) (ready <-c
 	return g.ready
 }
 
+// joinAnnouncement belongs to an open. A truncate that was announced while the file had no reader has no gate yet.
+func (fs *fileSystem) joinAnnouncement(ctx context.Context, n *node) error {
+	var hadLoan bool
+	if ready := fs.updateGate(n, func(g *truncateGate) { hadLoan = g.loan != nil }); ready != nil && !hadLoan {
+		return awaitClose(ctx, ready)
+	}
+	return nil
+}
+
 // obtainLoan gives up if no child can reach the file, or can take its lock, as on a read-only mount.
 func (fs *fileSystem) obtainLoan(n *node, loan *lockLoan, ready chan<- struct{}) {
 	defer close(ready)

@@ -23,6 +23,7 @@ type announcedTruncates struct {
 	endByFile sync.Map
 	// waitingByFile holds the announcement of a file while it waits for its clients.
 	waitingByFile sync.Map
+	runningTruncates
 }
 
 type announcement struct {
@@ -59,9 +60,13 @@ func (c *compound) findAnnouncement(file object.FileID) *announcement {
 	return nil
 }
 
-// announceTruncate precedes a change of the size. endAnnouncements follows it, whatever its result.
-func (c *compound) announceTruncate(ctx context.Context, file object.FileID) error {
-	clients := c.listPushReceivers(c.client, file)
+// announceTruncate precedes a change of the size. endChange follows that change, and endAnnouncements the compound, whatever the result.
+func (c *compound) announceTruncate(ctx context.Context, file object.FileID) (endChange func(), _ error) {
+	clients, endChange := c.announcedTruncates.beginTruncate(c.client, file, func() []clientstate.Key { return c.listPushReceivers(c.client, file) })
+	return endChange, c.sendAnnouncement(ctx, file, clients)
+}
+
+func (c *compound) sendAnnouncement(ctx context.Context, file object.FileID, clients []clientstate.Key) error {
 	if len(clients) == 0 || c.findAnnouncement(file) != nil {
 		return nil
 	}

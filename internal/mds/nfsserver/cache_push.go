@@ -142,6 +142,9 @@ func (c *compound) prepareKernelCache(open *nfs4.OpenArgs) {
 	if open.ShareAccess&nfs4.ShareAccessPush == 0 || open.Claim == nfs4.ClaimPrevious {
 		return
 	}
+	if c.findAnnouncement(c.current.file) == nil { // Otherwise the other truncates wait for this compound.
+		c.announcedTruncates.awaitTruncates(c.ctx, c.client, c.current.file)
+	}
 	if open.ShareAccess&nfs4.ShareAccessBoth == nfs4.ShareAccessBoth {
 		c.layouts.RecallWriteBack(c.ctx, c.client, c.current.file) // The next layout has nfs4.FlexFilesWriteThrough.
 	}

@@ -156,7 +156,9 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 		cancel()
 	}
 	if size != nil {
-		if err := c.announceTruncate(ctx, file); err != nil {
+		endChange, err := c.announceTruncate(ctx, file)
+		defer endChange()
+		if err != nil {
 			return err
 		}
 	}
