@@ -65,7 +65,7 @@ func listCallSignatures() map[int]callSignature {
 			legacyOpenNumber: {auditlog.Open, first}, legacyCreateNumber: {auditlog.Open, first}, 4: {auditlog.Lookup, first}, 6: {auditlog.Lookup, first},
 			82: {auditlog.Rename, []int{0, 1}}, 83: {auditlog.Create, first}, 84: {auditlog.Delete, first}, 86: {auditlog.Link, []int{0, 1}},
 			87: {auditlog.Delete, first}, 88: {auditlog.Create, second}, 90: {auditlog.Chmod, first}, 92: {auditlog.Chown, first},
-			94: {auditlog.Chown, first}, legacyMknodNumber: {auditlog.Create, first}, 21: {auditlog.Lookup, first}, 89: {auditlog.Lookup, first},
+			94: {auditlog.Chown, first}, legacyMknodNumber: {auditlog.Create, first}, legacyAccessNumber: {auditlog.Lookup, first}, 89: {auditlog.Lookup, first},
 		})
 	}
 	return signatures

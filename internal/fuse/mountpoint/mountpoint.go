@@ -37,6 +37,29 @@ func Detach(mountPoint string) error {
 	return nil
 }
 
+// DetachDeadMount is Detach if mountPoint is a mount of fileSystemType whose server has ended. A running server gets a request.
+func DetachDeadMount(mountPoint, fileSystemType string) error {
+	device, err := ReadDevice(mountPoint)
+	if err != nil {
+		return nil //nolint:nilerr // It is no mount, and its user reports the error.
+	}
+	mounts, _ := os.ReadFile("/proc/self/mountinfo") // After an error, no mount is known.
+	for line := range strings.Lines(string(mounts)) {
+		if strings.Fields(line)[2] != formatDevice(device) || !strings.Contains(line, " - "+fileSystemType+" ") {
+			continue
+		}
+		if _, err := os.Stat(mountPoint); errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED) {
+			return DetachDevice(mountPoint, device)
+		}
+		break
+	}
+	return nil
+}
+
+func formatDevice(device uint64) string {
+	return fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+}
+
 // ReadDevice returns the device number of the file system that path leads to.
 func ReadDevice(path string) (uint64, error) {
 	var status unix.Statx_t
@@ -62,7 +85,7 @@ func LeadsToDevice(path string, device uint64) bool {
 
 // FindDevice returns a path to a mount of device in the mount namespace of one of threadIDs. It prefers a writable mount.
 func FindDevice(device uint64, threadIDs []uint32) (path string, isFound bool) {
-	deviceField := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+	deviceField := formatDevice(device)
 	for _, threadID := range threadIDs {
 		mounts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", threadID)) // The thread may have ended.
 		for line := range strings.Lines(string(mounts)) {
