@@ -1,0 +1,5 @@
+# A record of mappings, transfers, truncates and locks under faults
+
+**Problem.** The checker's mounts use no mapping, and it neither pauses nor cuts them off. [`test/pagecache`](../test/pagecache/check.py) does.
+
+Its first runs found [truncated bytes on a truncating host](concurrent-truncates.md). It is not in CI, because its excuses depend on the times of the faults.
