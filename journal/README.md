@@ -495,6 +495,11 @@ Each section starts with the current design of its mechanism. The decisions that
 <details><summary>Bugs and smaller decisions</summary>
 
 - [A write-back undid other hosts' saved writes](write-back-sends-stored-bytes.md)
+- [An earlier write undid a synced store](earlier-write-undoes-synced-store.md)
+- [A truncate was missed by a host that was truncating or opening the file](concurrent-truncates.md)
+- [A record of mappings, transfers, truncates and locks under faults](page-cache-record.md)
+- [`access` called a snapshot writable, and a denied `stat` unmounted a nested mount](permission-check-errors.md)
+- [A dead mount refused its successor, and file handles went stale](dead-mount-point-and-file-handles.md)
 - [A refused write was read, and erased a store](refused-write-replaces-cached-data.md)
 - [`munmap` saved nothing after another process's truncate](munmap-after-truncate-saves-nothing.md)
 - [A push counted as applied although it was not](unapplied-push-is-confirmed.md)

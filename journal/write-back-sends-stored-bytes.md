@@ -23,7 +23,7 @@ The independent test of this fix found two things:
 - The host's own truncate or write changed a page whose copy was evicted, so that the digest failed without another host (`client/large-mapping-loses-stores-on-one-host`).
   The mount now reads such a page first, and each file can keep 256 KiB of copies.
 - A store of the value that the page already has is invisible. So those bytes keep another host's earlier write that was unsaved, and so not pushed, at the time of the store
-  (`client/earlier-write-undoes-synced-store`, an expected failure). The mount gets the same page if the program has stored only the other bytes, and must then keep that write.
+  ([fixed later](earlier-write-undoes-synced-store.md)). The mount gets the same page if the program has stored only the other bytes, and must then keep that write.
 
 **Tests.** `client/record-lock-mapping-undoes-saved-write`, `client/mapped-page-undoes-saved-store` and `client/interleaved-stores-undo-each-other`, which lost all
 of its 6,000 elements before. `TestEvictedCopyIsReplacedOnlyByUnchangedPage` covers the eviction.
