@@ -146,7 +146,9 @@ func printRelayedHosts(output io.Writer, hosts []admin.RelayedHost) {
 	rows.addRow("RELAYED HOST", "ADDRESS", "STATE")
 	for _, host := range hosts[:min(len(hosts), maxPrintedHostCount)] {
 		state := "mounted without the export option linux-sync"
-		if host.NeedsNewMount {
+		if host.LacksSync {
+			state = "has the export option linux-sync, but a mount without sync: unmount it, and mount it with sync"
+		} else if host.NeedsNewMount {
 			state = "uses pNFS without the export option linux-sync: unmount and mount it"
 		}
 		rows.addRow(host.Name, host.Address, state)

@@ -75,6 +75,8 @@ type RelayedHost struct {
 	Address string `json:"address"`
 	// NeedsNewMount means that the host mounted while it could get layouts, so its flushes can still be interrupted.
 	NeedsNewMount bool `json:"needs_new_mount"`
+	// LacksSync means that the host's writes have contradicted its export option linux-sync.
+	LacksSync bool `json:"lacks_sync"`
 }
 
 // InterruptedFlush is a file for which close may have succeeded on a Linux host that has not saved all its data.

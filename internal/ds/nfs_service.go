@@ -282,6 +282,7 @@ func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
 	}
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
+		c.reportWriteBack(ctx, request, handle)
 		err = c.flushes.trackCommit(ctx, request, handle, func() error {
 			err := c.commitObject(getAccount(request), handle)
 			if c.mayBeIndirect(request, err) {

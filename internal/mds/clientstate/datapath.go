@@ -18,7 +18,13 @@ const (
 	// client keeps its layouts and write intents until it closes those files, and is refused further ones.
 	// Its flushes still ask for a layout first, so they can be interrupted.
 	PathWithdrawn
+	// PathLacksSync is PathWithdrawn for a client whose writes have contradicted linux-sync. No rule ends it. A host
+	// becomes a new client when it has unmounted the cluster, has restarted or has lost its lease.
+	PathLacksSync
 )
+
+// IsWithdrawn reports whether a mount of the client uses pNFS, but gets no further layouts.
+func (d DataPath) IsWithdrawn() bool { return d == PathWithdrawn || d == PathLacksSync }
 
 // SelectDataPath returns the path of a new client. isDeclared is the option linux-sync of its export rule.
 func (p Profile) SelectDataPath(isDeclared bool) DataPath {
@@ -45,6 +51,8 @@ const (
 func (d DataPath) ApplyEvent(event PathEvent, isDeclared bool) DataPath {
 	usesPNFS := d != PathRelayed || event == EventLayoutGet || event == EventMount && isDeclared
 	switch {
+	case d == PathLacksSync:
+		return d
 	case !usesPNFS:
 		return PathRelayed
 	case isDeclared:

@@ -35,6 +35,7 @@ type clientState struct {
 	heldRequestCount atomic.Int32
 	backlog          flushbarrier.Backlog
 	stalls           stalls.Meter
+	writeBacks       flushbarrier.WriteBacks
 	// faultExpiryTimes tells when the latest failure of each mirror is forgotten, and avoidExpiryTimes that of
 	// each server on which one mirror failed twice.
 	faultExpiryTimes map[mirrorKey]time.Time

@@ -26,6 +26,7 @@ type Opens interface {
 	marks.Opens
 	HasOtherWriteOpen(clientstate.Key, object.FileID) bool
 	ProtectKilledWrite(clientstate.Key, object.FileID)
+	MayHaveSkippedFlush(clientstate.Key, object.FileID) bool
 	HasExpiredOpen(object.FileID) bool
 	HasOutdatedSize(clientstate.Key, object.FileID) bool
 }

@@ -35,6 +35,9 @@ func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectC
 		return m.reserveForMirror(ctx, entry, call)
 	case object.IndirectGetSize:
 		return m.getReadableSize(ctx, entry, call.EndOffset)
+	case object.IndirectReportWriteBack:
+		m.checkDeclaration(entry, call)
+		return result
 	}
 	client, grant := entry.Barrier.FindIndirectGrant(call.Epoch)
 	if grant == nil || !m.Sessions.HasClient(client) {

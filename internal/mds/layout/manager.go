@@ -47,6 +47,7 @@ type Sessions interface {
 	GetHost(clientstate.Key) netip.Addr
 	GetProfile(clientstate.Key) clientstate.Profile
 	GetDataPath(clientstate.Key) clientstate.DataPath
+	RecordMissingSync(clientstate.Key)
 	// RecallLayout sends one CB_LAYOUTRECALL and returns its status or a transport error.
 	RecallLayout(context.Context, clientstate.Key, object.FileID, nfs4.FileHandle, nfs4.StateID) error
 }

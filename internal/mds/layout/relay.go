@@ -25,7 +25,7 @@ func (m *Manager) RelayWrite(ctx context.Context, client clientstate.Key, file o
 	return toStatus(err, nfs4.ErrDelay)
 }
 
-// isWithdrawn reports whether client asks for layouts although its export rule permits none.
+// isWithdrawn reports whether client asks for layouts although it may get none.
 func (m *Manager) isWithdrawn(client clientstate.Key) bool {
-	return m.Sessions.GetDataPath(client) == clientstate.PathWithdrawn
+	return m.Sessions.GetDataPath(client).IsWithdrawn()
 }

@@ -48,7 +48,7 @@ func (c *compound) relayNewOpen(file object.FileID, attributes *nfs4.Attributes)
 		return
 	}
 	relayOpen := c.opens.RelayMappableOpen
-	if c.sessions.GetDataPath(c.client) == clientstate.PathWithdrawn {
+	if c.sessions.GetDataPath(c.client).IsWithdrawn() {
 		relayOpen = c.opens.RelayOpen
 	}
 	if relayOpen(c.client, file, c.current.stateID) {

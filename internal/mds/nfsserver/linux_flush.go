@@ -19,6 +19,11 @@ func (s *Server) HasMappableOpen(client clientstate.Key, file object.FileID) boo
 	return s.opens.HasMappableOpen(client, file)
 }
 
+// MayHaveSkippedFlush reports whether a recent recovery of client can have left a dirty page of file.
+func (s *Server) MayHaveSkippedFlush(client clientstate.Key, file object.FileID) bool {
+	return s.opens.MayHaveSkippedFlush(client, file)
+}
+
 // HasHandedOverLocks reports whether client has released its locks of file before endTime, and another client holds one now.
 func (s *Server) HasHandedOverLocks(client clientstate.Key, file object.FileID, endTime time.Time) bool {
 	return s.opens.HasHandedOverLocks(client, file, endTime)

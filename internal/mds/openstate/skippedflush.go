@@ -263,6 +263,12 @@ func (t *Table) HasMappableOpen(client clientstate.Key, id object.FileID) (isMap
 	return isMappable
 }
 
+// MayHaveSkippedFlush reports whether a recent recovery of client can have left a dirty page of a file.
+func (t *Table) MayHaveSkippedFlush(client clientstate.Key, id object.FileID) (mayHave bool) {
+	t.visitHolder(client, id, func(f *file, _ *holder) { mayHave = time.Now().Before(f.skippedFlushes[client].deadline) })
+	return mayHave
+}
+
 // HasHandedOverLocks reports whether client has released all its locks of a file before endTime, and another client holds one now.
 func (t *Table) HasHandedOverLocks(client clientstate.Key, id object.FileID, endTime time.Time) (hasHandedOver bool) {
 	t.visitHolder(client, id, func(f *file, h *holder) {

@@ -25,10 +25,23 @@ func (m *Manager) UpdateDataPath(request *Request, event clientstate.PathEvent, 
 	m.mutex.Lock()
 	defer m.unlock()
 	path := c.getDataPath().ApplyEvent(event, isDeclared)
+	m.saveDataPath(c, path)
+	return path
+}
+
+// RecordMissingSync gives a client that uses pNFS the path clientstate.PathLacksSync.
+func (m *Manager) RecordMissingSync(key clientstate.Key) {
+	m.mutex.Lock()
+	defer m.unlock()
+	if c := m.findClient(key); c != nil {
+		m.saveDataPath(c, clientstate.PathLacksSync)
+	}
+}
+
+func (m *Manager) saveDataPath(c *client, path clientstate.DataPath) {
 	c.setDataPath(path)
 	// A revoked client must not get its record back.
 	if c.recordedLease != 0 && m.findClient(c.key) == c {
 		m.submitRecord(c)
 	}
-	return path
 }

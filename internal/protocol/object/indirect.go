@@ -1,5 +1,10 @@
 package object
 
+import "time"
+
+// WriteBackIdlePeriod precedes the WRITE of an IndirectReportWriteBack. It is below the 30 s for which Linux keeps a page dirty.
+const WriteBackIdlePeriod = 10 * time.Second
+
 // IndirectProcedure is the kind of an IndirectCall.
 type IndirectProcedure string
 
@@ -12,11 +17,14 @@ const (
 	IndirectReserve IndirectProcedure = "reserve"
 	// IndirectGetSize asks for the file's size on behalf of a direct read up to EndOffset.
 	IndirectGetSize IndirectProcedure = "get_size"
+	// IndirectReportWriteBack tells of a direct flush that is a single unstable WRITE, after WriteBackIdlePeriod without
+	// a request. Only Linux's periodic write-back sends one, because a call's flush of a single WRITE is stable. Its result is ignored.
+	IndirectReportWriteBack IndirectProcedure = "report_write_back"
 )
 
 // IndirectCall is a request of a Linux host that a data server has refused for its
 // epoch. The metadata server executes it if Epoch is that of an indirect layout of File.
-// IndirectReserve and IndirectGetSize are questions about a request that the data server executes itself.
+// IndirectReserve, IndirectGetSize and IndirectReportWriteBack concern a request that the data server executes itself.
 type IndirectCall struct {
 	Procedure IndirectProcedure `json:"procedure"`
 	File      FileID            `json:"file_id"`
