@@ -60,6 +60,9 @@ type flush struct {
 	// unstableCount counts the unstable writes. A COMMIT has covered the first committedCount of them.
 	unstableCount  uint64
 	committedCount uint64
+	// recordWaiterCount is the part of requestCount that is in trackRecordWait. Those requests, or earlier ones, have made durableCount unstable writes durable.
+	recordWaiterCount int
+	durableCount      uint64
 	// writtenLength is the highest end offset of those unstable writes.
 	writtenLength uint64
 	replyTime     time.Time
@@ -178,8 +181,25 @@ func (t *flushTable) endWrite(request *rpc.Request, handle filehandle.Handle, en
 	return err
 }
 
-// trackCommit calls commit, which covers the writes that have ended before it, and returns its result.
-func (t *flushTable) trackCommit(ctx context.Context, request *rpc.Request, handle filehandle.Handle, commit func() error) error {
+// trackRecordWait calls awaitRecord for a request that has made the writes up to length durable, and the first coveredCount unstable ones.
+// The record waits for each mount that follows the file to fetch its size, which must therefore cover these writes without waiting for their reply.
+func (t *flushTable) trackRecordWait(key flushKey, length, coveredCount uint64, awaitRecord func() error) error {
+	isContiguous := false
+	t.updateFlush(key, func(f *flush) {
+		if isContiguous = f.content.GetContiguousLength() >= length; isContiguous {
+			f.recordWaiterCount++
+			f.durableCount = max(f.durableCount, coveredCount)
+			f.raiseSyncedLength(length)
+		}
+	})
+	if isContiguous {
+		defer t.updateFlush(key, func(f *flush) { f.recordWaiterCount-- })
+	}
+	return awaitRecord()
+}
+
+// trackCommit calls commit, which covers the writes that have ended before it, and then awaitRecord. It returns the first error.
+func (t *flushTable) trackCommit(ctx context.Context, request *rpc.Request, handle filehandle.Handle, commit, awaitRecord func() error) error {
 	if !isLinuxWriter(request) {
 		return commit()
 	}
@@ -193,6 +213,9 @@ func (t *flushTable) trackCommit(ctx context.Context, request *rpc.Request, hand
 		coveredRanges = slices.Clone(f.state.UnsavedRanges)
 	})
 	err := commit()
+	if err == nil {
+		err = t.trackRecordWait(key, coveredLength, coveredCount, awaitRecord)
+	}
 	if err == nil {
 		err = t.awaitQueuedWrites(ctx, key, coveredLength)
 	}
@@ -235,6 +258,7 @@ func (s controlService) QueryFlush(_ context.Context, query control.FlushQuery) 
 		}
 		state.AdmittedLength = f.reservation.admittedLength
 		state.IsFlushing = f.isFlushing() || f.reservation.delayedLength > 0
+		state.AwaitsOnlyRecord = f.recordWaiterCount > 0 && f.recordWaiterCount == f.requestCount && max(f.durableCount, f.committedCount) == f.unstableCount
 		state.PendingHoleOffset = f.recentHoles.FindPendingHole(time.Now())
 		if query.AnnouncesFence && !state.IsFlushing {
 			f.fenceDeadline = time.Now().Add(announcedFenceTimeout)

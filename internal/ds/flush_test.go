@@ -39,12 +39,12 @@ func TestUnsavedRangesEndAtACommitOrAStableWrite(t *testing.T) {
 	require.NoError(t, table.trackCommit(t.Context(), request, handle, func() error {
 		writeByte(1, true, nil)
 		return nil
-	}))
+	}, skipStep))
 	writeByte(2, true, nil)
 	writeByte(2, false, nil)
 	writeByte(3, false, nfs3.ErrIO)
 	writeByte(5, true, errWriteFailed)
-	require.Error(t, table.trackCommit(t.Context(), request, handle, func() error { return nfs3.ErrIO }))
+	require.Error(t, table.trackCommit(t.Context(), request, handle, func() error { return nfs3.ErrIO }, skipStep))
 	table.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
 		require.Equal(t, object.RangeSet{{Offset: 1, Length: 1}, {Offset: 3, Length: 1}}, f.state.UnsavedRanges)
 		require.Equal(t, object.RangeSet{{Length: 4}, {Offset: 5, Length: 1}}, f.state.WrittenRanges)
@@ -82,9 +82,12 @@ func TestCommitWaitsOnlyForQueuedWrites(t *testing.T) {
 					time.AfterFunc(time.Second, func() { writeByte(0, 1) })
 				}
 				startTime := time.Now()
-				require.NoError(t, table.trackCommit(t.Context(), newRequest(2), handle, func() error { return nil }))
+				require.NoError(t, table.trackCommit(t.Context(), newRequest(2), handle, skipStep, skipStep))
 				require.InDelta(t, test.expectedWait, time.Since(startTime), float64(holePollInterval))
 			})
 		})
 	}
 }
+
+// skipStep stands for a step of a request that succeeds at once.
+func skipStep() error { return nil }

@@ -211,8 +211,9 @@ func (c *nfsConnection) trackWrite(ctx context.Context, request *rpc.Request, ha
 		c.calls.recordCall(request.XID)
 	}
 	if isDirect && err == nil && stability != nfs3.Unstable {
-		if err = c.awaitFlushRecord(ctx, request, handle); err == nil {
-			err = c.flushes.awaitQueuedWrites(ctx, flushKey{handle.Object, handle.Epoch}, endOffset)
+		key := flushKey{handle.Object, handle.Epoch}
+		if err = c.flushes.trackRecordWait(key, endOffset, 0, func() error { return c.awaitFlushRecord(ctx, request, handle) }); err == nil {
+			err = c.flushes.awaitQueuedWrites(ctx, key, endOffset)
 		}
 	}
 	c.flushes.recordRanges(handle, extents, stability == nfs3.Unstable, err)
@@ -288,11 +289,8 @@ func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
 			if c.mayBeIndirect(request, err) {
 				err = c.passCommit(ctx, request, handle, err)
 			}
-			if err != nil {
-				return err
-			}
-			return c.awaitFlushRecord(ctx, request, handle)
-		})
+			return err
+		}, func() error { return c.awaitFlushRecord(ctx, request, handle) })
 	}
 	if errors.Is(err, errConnectionAbandoned) {
 		request.Drop()

@@ -144,6 +144,7 @@ func (o *opening) openByHandle(file object.FileID) error {
 	// A restored open skips the permission check, so the caller's identity says nothing about its rights.
 	o.request.MayNeedRoot = o.request.MayNeedRoot || o.peer.access.TrustsRoot && o.request.IsReclaim && o.request.Access&^getUnprivilegedAccess(&inode) != 0
 	o.request.IsRecovery = !o.request.IsReclaim && o.isCachedByLinux(&inode) && !o.isSystemCall()
+	o.request.WasRelayed = (o.request.IsReclaim || o.request.IsRecovery) && o.isCachedByLinux(&inode) && o.opens.HadRelayedWrites(file, o.sessions.GetOwnerID(o.client))
 	if o.isReopen = o.request.IsRecovery && o.opens.IsRequestedReopen(o.request, file); o.isReopen {
 		return o.registerOpen(file, nil)
 	}

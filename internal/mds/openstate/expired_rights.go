@@ -17,6 +17,8 @@ type expiredRights struct {
 	rights []expiredRight
 	// subtreePath is the widest confinedOpens.subtreePath of rights.
 	subtreePath string
+	// relayedFiles is sorted, and holds the files whose write descriptors use no layout.
+	relayedFiles []object.FileID
 }
 
 // expiredRight describes either the open of one user, or the confinedOpens of a file.
@@ -38,6 +40,9 @@ func (r *expiredRight) CodeXDR(c *xdr.Codec) {
 func (e *expiredRights) CodeXDR(c *xdr.Codec) {
 	xdr.Slice(c, &e.rights, maxExpiredRightCount)
 	xdr.String(c, &e.subtreePath, maxSubtreePathLength)
+	if c.HasMoreFields() {
+		xdr.SliceFunc(c, &e.relayedFiles, maxExpiredRightCount, xdr.Uint64[object.FileID])
+	}
 }
 
 // maxExpiredRightCount has room for each open of a client, and for the confinedOpens of as many open and unreclaimed files.
@@ -58,6 +63,9 @@ func (t *Table) collectExpiredRights(client clientstate.Key, files []object.File
 		t.visitHolder(client, id, func(_ *file, h *holder) {
 			for _, o := range h.opens {
 				e.rights = append(e.rights, expiredRight{file: id, uid: o.uid, access: o.access, mayNeedRoot: o.mayNeedRoot})
+			}
+			if h.hasRelayedWrites() || h.unreclaimed != nil && h.relay == relayActive {
+				e.relayedFiles = append(e.relayedFiles, id)
 			}
 			if h.unreclaimed != nil {
 				addConfined(id, h.unreclaimed.confined)
@@ -106,4 +114,19 @@ func (t *Table) GetExpiredConfinedAccess(id object.FileID, ownerID, subtreePath 
 		}
 	})
 	return access
+}
+
+// HadRelayedWrites is HasRelayedWrites for the latest expired client with ownerID that had the file open.
+func (t *Table) HadRelayedWrites(id object.FileID, ownerID string) (wasRelayed bool) {
+	t.expired.mutex.Lock()
+	defer t.expired.mutex.Unlock()
+	if t.expired.countByFile[id] == 0 {
+		return false
+	}
+	for _, client := range t.expired.clients {
+		if client.ownerID == ownerID && slices.Contains(client.files, id) {
+			_, wasRelayed = slices.BinarySearch(client.relayedFiles, id)
+		}
+	}
+	return wasRelayed
 }

@@ -21,19 +21,23 @@ const (
 	relayActive
 )
 
-// addWriteDescriptor precedes the access that request adds to o, an open of h.
+// addWriteDescriptor adds the write access of request to o, an open of h.
 func (t *Table) addWriteDescriptor(f *file, h *holder, o *open, request OpenRequest) {
+	hasChanged := false
 	if !h.hasWriteOpen() && (!request.IsReclaim || h.unreclaimed == nil) {
 		wasActive := h.relay == relayActive
 		if h.relay = relayNone; request.Access == ShareBoth && !request.isRestoration() {
 			h.relay = relayPossible
+		} else if request.WasRelayed {
+			h.relay = relayActive
 		}
-		if wasActive {
-			t.saveRecord(f, h)
-		}
+		hasChanged = wasActive || h.relay == relayActive
 	}
 	if !request.isRestoration() || o.access&ShareWrite == 0 && h.relay != relayActive {
 		o.layoutUserCount++
+	}
+	if o.access |= ShareWrite; hasChanged {
+		t.saveRecord(f, h)
 	}
 }
 

@@ -53,6 +53,9 @@ func (v *flushReply) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.AdmittedLength)
 	codeRangeSet(c, &v.WrittenRanges)
 	codeRangeSet(c, &v.UnsavedRanges)
+	if c.HasMoreFields() {
+		xdr.Bool(c, &v.AwaitsOnlyRecord)
+	}
 }
 
 func codeRangeSet(c *xdr.Codec, set *object.RangeSet) {

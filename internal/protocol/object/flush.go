@@ -47,6 +47,8 @@ type FlushState struct {
 	WriteCount uint64
 	// IsFlushing means that a request is in progress, or that an unstable write awaits its COMMIT.
 	IsFlushing bool
+	// AwaitsOnlyRecord means that all writes are durable and leave no hole, and that the requests in progress wait only for the metadata server's record.
+	AwaitsOnlyRecord bool
 	// HasRefusedRequest means that a WRITE or a COMMIT got an error status.
 	HasRefusedRequest bool
 	// HasFailedWrite means that a WRITE got a count of 0.

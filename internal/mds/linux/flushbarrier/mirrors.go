@@ -40,6 +40,13 @@ func (m Mirrors) HasUnfinishedFlush() bool {
 	return m.HasFailure() || slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.IsFlushing || mirror.WriteCount != m[0].WriteCount })
 }
 
+// hasUnsavedFlush is HasUnfinishedFlush without a flush that every mirror has saved. Its replies can be waiting for the caller.
+func (m Mirrors) hasUnsavedFlush() bool {
+	return slices.ContainsFunc(m, func(mirror Mirror) bool {
+		return mirror.IsFlushing && !mirror.AwaitsOnlyRecord || mirror.WriteCount != m[0].WriteCount
+	})
+}
+
 func (m Mirrors) hasRequestWithin(period time.Duration) bool {
 	return slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.WriteCount > 0 && mirror.IdleDuration < period })
 }
@@ -58,7 +65,7 @@ func (m Mirrors) countWrites() (count uint64) {
 // then show that the flush is still running, because an error cancels the writes to all mirrors.
 func (m Mirrors) IsReportExpected(previous Mirrors) bool {
 	hasProgress := previous != nil && m.countWrites() > previous.countWrites()
-	return m.HasFailure() || m.HasUnfinishedFlush() && !hasProgress && m.hasRequestWithin(reportTimeout)
+	return m.HasFailure() || m.hasUnsavedFlush() && !hasProgress && m.hasRequestWithin(reportTimeout)
 }
 
 // LimitToSyncedLength returns length without the part that only a flush in progress has written.
