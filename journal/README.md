@@ -277,6 +277,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Linux refreshes its size before a lock](linux-size-refresh.md)
 - [The write-back of a killed Linux write](killed-linux-writes.md)
 - [Appends under a separate lock file](lock-file-appends.md)
+- [A host with `linux-sync` but without `sync`](false-linux-sync-declaration.md)
+- [A direct flush waited for its own push](flush-waits-for-its-own-push.md)
 - [An overtaken relayed WRITE](overtaken-relayed-write.md)
 - [Zeros beside a stalled relayed host](stalled-relayed-host.md)
 - [Client profiles](client-profiles.md)

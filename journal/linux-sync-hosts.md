@@ -59,7 +59,7 @@ The first design was withdrawn, because one forgotten mount option lost data wit
 A mark lasts while there is evidence: statistics or a mirror show unsaved bytes, a flush was refused its layout, or the next flush has a layout and has saved nothing yet.
 Without evidence, only the timer could protect readers, and it would delay them for every write-only file.
 
-Relaying a host that seems to lack `sync` was not built. No code in `fs/nfs` puts `SB_SYNCHRONOUS` into a request, and the only sign, a late write-back, also follows
+Relaying a host that seems to lack `sync` was [built only later](false-linux-sync-declaration.md). No code in `fs/nfs` puts `SB_SYNCHRONOUS` into a request, and the only sign, a late write-back, also follows
 a killed `write`. One canceled job would then cost a correct host its layouts.
 
 No request can show a missing `sync` before the first loss. For each flush of a `close` or an exit, a host with `sync` sends the same requests if its process calls `write` with those bytes at that moment, and is killed where

@@ -14,6 +14,9 @@ A LAYOUTGET for a flush shows that a threshold was not applied, and ends the ass
 
 **Still open:** a descriptor with `O_RDWR` that is opened while the host writes that file under layouts. Relaying it was not tried, because of that hang. The marks remain for it.
 
+**After a lease expiry.** The independent test of the mounts found that the reopen forgot the choice. A later mapping used layouts and lost 11 of 16 MiB, and the relayed descriptor made other hosts wait for 80 s.
+The record of the expired opens now lists the relayed files (`linux/expired-lease-loses-later-mapped-stores`).
+
 ## Cost
 
 - Reads and writes through `O_RDWR` pass the MDS, as those of HDF5, SQLite, `fio` and Go's `os.Create` do. Their speed was not measured. `O_WRONLY` and `O_RDONLY` stay direct.
