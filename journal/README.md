@@ -848,6 +848,6 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Torn appends in 20 million simulated schedules](torn-appends-in-long-simulation.md)
 - [The write-back in the simulation](write-back-simulation.md)
 - [Independent checks after the fourth release](checks-after-fourth-release.md)
-- [Two tests that failed at random](timing-dependent-tests.md)
+- [Tests that failed at random](timing-dependent-tests.md)
 
 </details>

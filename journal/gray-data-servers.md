@@ -32,3 +32,9 @@ Reports from an outage do not count. The first version polled for outages twice 
 - A slow link that the control port does not use, or that is slow only from the server or only for some clients.
 - Packet loss on a host that still moves 25 MiB/s in total.
 - Other programs' traffic that saturates a link counts as a fault. Avoiding that server is right anyway.
+
+## A late probe ended the sampling
+
+The review of the tests found that on an overloaded machine a slow link went unnamed. An outage clears a link's score, since it may have caused it, and a single late probe counts as an outage.
+Only further traffic then started a new sample. A link that had a score now gets one at once (`TestLateProbeDoesNotEndSamplingOfSuspectLink`). Keeping the score was rejected, because a server that
+was paused would be called slow after its return. So a verdict still takes seven new samples after each late probe.

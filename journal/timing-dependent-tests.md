@@ -1,6 +1,6 @@
-# Two tests that failed at random
+# Tests that failed at random
 
-Each failed once in a run of `.ci/run`, on a commit on which it had also passed.
+The first two failed once in a run of `.ci/run`, on a commit on which it had also passed.
 
 **The mutant "reply before the layout commit is synced" escaped the checker.** Run alone on a loaded machine, it escaped in 22 of 36 runs. The first guesses were wrong: neither the
 inherited cache lease nor a lost layout delayed the reply. It waited for the witnesses. That wait covers all that is committed, so it cannot end if the followers are paused
@@ -8,3 +8,6 @@ before they have confirmed the latest entry, which under load is usual. The prod
 
 **`ds/readers-keep-file-from-repair`** counted finished copies. If a copy fails after its last block, the next fence finds equal mirrors, and the repair ends without such an event. The script
 now waits until `explain` shows each file as clean on two other servers, and then counts the repairs that came first, with the same bound. It still fails on 4edff959, with 161 earlier repairs.
+
+**`TestWitnessesGetAnEntryBeforeAnyMemberHasSyncedIt`** elected no leader in about 1 of 100 runs under load. It copied the members' disks, let them sync, and only then crashed them. The witnesses
+could learn of that sync meanwhile, so the copies were a real rollback. The test now stops the witnesses at the instant of the copy.

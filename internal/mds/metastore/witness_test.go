@@ -313,12 +313,16 @@ func TestWitnessesGetAnEntryBeforeAnyMemberHasSyncedIt(t *testing.T) {
 	waitUntil(t, "a witness has the entry", func() bool {
 		return slices.ContainsFunc(c.witnesses.getTail(1).Entries, func(entry witness.Entry) bool { return strings.Contains(string(entry.Data), "proposed") })
 	})
+	// The witnesses stop at the instant of the copy too, or they would learn that the members have synced the entry.
+	c.witnesses.setDown(1, 2, 3)
 	disks := c.copyDisks()
 	for _, openGate := range openGates {
 		openGate()
 	}
+	c.crashMembers(testMemberIDs...)
+	c.witnesses.setDown()
 	// The crash at that instant must not be taken for a rollback.
-	c.restartWithDisks(disks)
+	c.startWithDisks(disks)
 	_, leader = c.awaitNewLeader()
 	requireValue(t, leader, "a", "proposed")
 }
@@ -332,6 +336,10 @@ func (c *testCluster) copyDisks() (disks []*vfs.MemFS) {
 
 func (c *testCluster) restartWithDisks(disks []*vfs.MemFS) {
 	c.crashMembers(testMemberIDs...)
+	c.startWithDisks(disks)
+}
+
+func (c *testCluster) startWithDisks(disks []*vfs.MemFS) {
 	for index, id := range testMemberIDs {
 		c.members[id].disk = disks[index]
 	}

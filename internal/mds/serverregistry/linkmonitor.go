@@ -75,6 +75,10 @@ func (l *monitoredLink) observeServer() {
 	current := l.view.Health
 	// A restart can begin and end between two checks.
 	if l.view.State == recovery.ServerDown || l.view.State == recovery.ServerDead || l.view.failureTime.After(l.outageTime) {
+		// The outage may have caused the score. It may also be one late probe, so the sampling goes on after it.
+		if l.score > 0 {
+			l.unsampledBytes = bytesPerSample
+		}
 		l.linkState, l.outageTime = linkState{}, time.Now()
 	}
 	if sample := l.server.clockSample.Load(); sample != nil {
