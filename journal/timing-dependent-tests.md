@@ -11,3 +11,5 @@ now waits until `explain` shows each file as clean on two other servers, and the
 
 **`TestWitnessesGetAnEntryBeforeAnyMemberHasSyncedIt`** elected no leader in about 1 of 100 runs under load. It copied the members' disks, let them sync, and only then crashed them. The witnesses
 could learn of that sync meanwhile, so the copies were a real rollback. The test now stops the witnesses at the instant of the copy.
+
+**`TestNewClusterFormsOnlyWithAllMembers`** read a member's reason after a fixed time, before it had reached its peer. It now waits for that reason, and only then requires that no member leads.

@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,10 +15,11 @@ import (
 func TestNewClusterFormsOnlyWithAllMembers(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.startMembers(1, 2)
+	waitUntil(t, "member 1 waits only for member 3", func() bool {
+		status := c.members[1].store.GetStatus()
+		return status.Role == RoleWaiting && strings.Contains(status.WaitReason, "members [3]")
+	})
 	c.requireNoNewLeader()
-	status := c.members[1].store.GetStatus()
-	require.Equal(t, RoleWaiting, status.Role)
-	require.Contains(t, status.WaitReason, "members [3]")
 	c.startMembers(3)
 	id, leader := c.awaitNewLeader()
 	c.waitUntilCaughtUp(leader, testMemberIDs...)
