@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
 )
 
 const (
@@ -151,7 +153,9 @@ func (s *Store) refreshDiskUsage() error {
 	// The file system does not yet know of the queued data.
 	queuedBytes := uint64(s.log.queue.getUsedBytes())
 	stagedBytes, err := s.refreshFastSpace()
-	if err != nil {
+	if diskerror.IsOutOfDescriptors(err) {
+		return nil // The previous measurement and the allocations since stay valid.
+	} else if err != nil {
 		return err
 	}
 	disk, err := s.measureDisk(s.config.Directory)

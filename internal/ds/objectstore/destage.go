@@ -2,7 +2,6 @@ package objectstore
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -53,11 +52,14 @@ func (s *Store) refreshFastSpace() (liveBytes uint64, _ error) {
 	if !s.isHybrid() {
 		return 0, nil
 	}
-	_, usedBytes, liveBytes, listError := s.listFastSegments()
+	_, usedBytes, liveBytes, err := s.listFastSegments()
+	if err != nil {
+		return 0, err
+	}
 	disk, err := s.measureDisk(s.files.fastDirectory)
 	freeBytes := subtractSaturating(disk.AvailBytes, min(disk.TotalBytes/8, maxFastFreeBytes)+uint64(s.log.queue.getUsedBytes()))
 	s.space.fast.availableBytes.Store(int64(min(freeBytes, subtractSaturating(maxFastLogBytes, usedBytes))))
-	return liveBytes, errors.Join(listError, err)
+	return liveBytes, err
 }
 
 func (s *Store) getFastReservePath() string {

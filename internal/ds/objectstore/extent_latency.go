@@ -66,8 +66,8 @@ func (p *latencyProbe) measureSync(meter *diskMeter, syncBlock func() error, isI
 // runLatencyProbes measures the device of a hybrid store's extents until ctx ends, or until that device fails.
 func (s *Store) runLatencyProbes(ctx context.Context) error {
 	for s.isHybrid() && contexttime.Sleep(ctx, latencyProbeInterval) {
-		// A full disk may have no room for the file, and is then not measured.
-		if err := s.probeLatency(); err != nil && !diskerror.IsFull(err) {
+		// The disk is not measured while there is no room or no descriptor for the file.
+		if err := s.probeLatency(); err != nil && !diskerror.IsFull(err) && !diskerror.IsOutOfDescriptors(err) {
 			return err
 		}
 	}

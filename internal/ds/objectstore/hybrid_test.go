@@ -6,7 +6,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -239,4 +241,28 @@ func TestFullHybridStoreRefusesWritesUntilADeletion(t *testing.T) {
 		deleteObject(t, store, id)
 	}
 	writeTestObjects(t, store, count, count+1)
+}
+
+func TestIdleHybridStoreSurvivesLackOfDescriptors(t *testing.T) {
+	var isExhausted atomic.Bool
+	var listingCount, probeCount atomic.Int64
+	store := openStore(t, makeHybridConfig(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch {
+		case !isExhausted.Load():
+			return nil
+		case op.Kind == errorfs.OpList && strings.HasSuffix(op.Path, segmentsName):
+			listingCount.Add(1)
+		case strings.HasSuffix(op.Path, latencyProbeName):
+			probeCount.Add(1)
+		default:
+			return nil
+		}
+		return syscall.EMFILE
+	}))))
+	isExhausted.Store(true)
+	require.Eventually(t, func() bool { return store.Err() != nil || listingCount.Load() > 1 && probeCount.Load() > 1 }, time.Minute, time.Millisecond)
+	isExhausted.Store(false)
+	require.NoError(t, store.Err())
+	writeTestObjects(t, store, 0, 1)
+	requireTestObjects(t, store, 2)
 }

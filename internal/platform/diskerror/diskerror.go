@@ -17,5 +17,10 @@ func IsUnreadable(err error) bool {
 	return slices.ContainsFunc(unreadableErrors, func(target error) bool { return errors.Is(err, target) })
 }
 
+// IsOutOfDescriptors reports whether err means that the process or the machine cannot open another file.
+func IsOutOfDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
 // IsFull reports whether err means that the disk or its user's quota has no space.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
