@@ -114,6 +114,24 @@ var clusterMutations = []mutation{
 		expectedMessage: "input/output error",
 	},
 	{
+		name:        "clone undecided writes",
+		patches:     []patch{{recoveryDirectory + "clone.go", "len(sources) == 0 || t.HasUndecidedWrites ||", "len(sources) == 0 ||"}},
+		testPackage: "./" + recoveryDirectory, testName: "TestCloneWaitsUntilTheWritesOfARevokedWriterAreDecided",
+		expectedMessage: "in chain",
+	},
+	{
+		name:        "clone before a truncate has reached every mirror",
+		patches:     []patch{{recoveryDirectory + "clone.go", "return mirror.hasTruncate() && t.Evidence == 0", "return false"}},
+		testPackage: "./" + recoveryDirectory, testName: "TestCloneWaitsUntilATruncateHasReachedEveryMirror",
+		expectedMessage: "in chain",
+	},
+	{
+		name:        "clone an unfenced mirror",
+		patches:     []patch{{recoveryDirectory + "clone.go", "slices.DeleteFunc(t.selectWitnessedMirrors(), (*Mirror).hasUnfencedState)", "t.selectWitnessedMirrors()"}},
+		testPackage: "./" + recoveryDirectory, testName: "TestCloneOmitsAMirrorThatARevokedWriterCouldReach",
+		expectedMessage: "Not equal",
+	},
+	{
 		name: "grant over an unreclaimed intent",
 		patches: []patch{{recoveryDirectory + "recall.go",
 			"return Action{Blocker: Blocker{Cause: BlockedByGrace, Client: q.Intent.Client}}", "q.holder.revoke()"}},
