@@ -233,6 +233,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A hybrid store watched only its SSD](fast-directory-hides-hard-disk.md)
 - [Deleted versions kept a server from freeing space](deleted-versions-block-freeing.md)
 - [One hung read stalled unrelated files](hung-sector-stalls-unrelated-files.md)
+- [An idle hybrid server exited without free descriptors](descriptor-limit-stops-hybrid-server.md)
 
 </details>
 
@@ -703,6 +704,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A second restore rejected a mirror that was repaired before the first](second-restore-rejects-repaired-mirror.md)
 - [An unavailable file had the size of the backup](unavailable-file-has-size-of-backup.md)
 - [An update skips an unavailable file](update-skips-unavailable-file.md)
+- [A metadata restore gave content from before its backup](restore-gives-outdated-content.md)
 
 </details>
 

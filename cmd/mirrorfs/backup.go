@@ -165,6 +165,9 @@ func printRestoreResult(output io.Writer, summary restore.Summary, files []resto
 	fmt.Fprintf(output, "Restored the metadata against %s.\nFiles: %d unchanged, %d updated, %d in conflict, %d unavailable, %d lost.\nKept %s.\n",
 		formatCount(summary.ServerCount, "data server"), counts[restore.OutcomeUnchanged], counts[restore.OutcomeUpdated],
 		counts[restore.OutcomeConflict], counts[restore.OutcomeUnavailable], counts[restore.OutcomeLost], formatCount(summary.OrphanCount, "orphan object"))
+	for _, name := range summary.InactiveServers {
+		fmt.Fprintf(output, "Data server %s is running, but is not active in the backup. If it should be, run: mirrorfs set-server-state %[1]s active\n", escapeControlCharacters(name))
+	}
 	if summary.HasNewerPolicy {
 		fmt.Fprintln(output, "Took the export rules and host certificates from the data servers, because they changed after the backup.")
 	}

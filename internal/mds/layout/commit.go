@@ -130,7 +130,8 @@ func (m *Manager) AnnounceAppend(client clientstate.Key, file object.FileID, arg
 func (m *Manager) CommitSuperseded(client clientstate.Key, file object.FileID, args *nfs4.CommitSupersededArgs, clearSetIDBits func() error) error {
 	return m.updateIntent(client, file, args.StateID, args.Body, func(entry *filestate.Entry) error {
 		_, err := m.recordCommitBody(entry, args.Body, clearSetIDBits)
-		if err == nil && entry.File.MayHaveRemovedWrites(args.Epoch) {
+		// A restore does not know which uncommitted writes were removed since its backup, and may itself have chosen objects without them.
+		if err == nil && (entry.File.MayHaveRemovedWrites(args.Epoch) || m.Registry.PrecedesRestore(args.Epoch)) {
 			return nfs4.ErrIO
 		}
 		return err

@@ -17,7 +17,7 @@ type Prefix byte
 // The records of mirrors and data servers, with their key fields.
 const (
 	PrefixCluster           Prefix = 'g' // no field: the cluster's identity; 0: the cluster is new
-	PrefixRestore           Prefix = 'b' // no field: the term of the latest restore from a backup
+	PrefixRestore           Prefix = 'b' // no field: the term of the latest restore from a backup; 0: the dedicated witnesses for the next
 	PrefixClockHistory      Prefix = 'T' // no field: the periods of the leaders' wall clocks
 	PrefixExports           Prefix = 'E' // no field: the export rules, and the epoch of their latest change
 	PrefixExportRule        Prefix = 'X' // both halves of an address, prefix length: an added or removed export rule

@@ -31,8 +31,6 @@ func (f *backupFile) markPartialObjects(hasWrittenRanges func(foundObject) (bool
 	return nil
 }
 
-func (f foundObject) mayBeWhole() bool { return f.prefix.IsWhole() || !f.prefix.IsKnown() }
-
 // mayBeUnfinished reports whether found has been under repair since the backup, and nothing shows that this has ended.
 // Its last write and its length prove nothing, because it receives the writes of the complete mirrors.
 func (f *backupFile) mayBeUnfinished(found foundObject) bool {

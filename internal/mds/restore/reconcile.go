@@ -42,7 +42,11 @@ type foundObject struct {
 	isContinuation bool
 	// wasPartial means that an object without a prefix has been a partial mirror, and the backup does not record the end of that repair.
 	wasPartial bool
-	server     *dataServer
+	// wasDeletionQueued means that the backup has a deletion record of the object, which the restore has canceled.
+	wasDeletionQueued bool
+	// hasRevivedContent means that the content is older than the backup; see markRevivedContent.
+	hasRevivedContent bool
+	server            *dataServer
 }
 
 // backupFile is a file as the backup describes it, with the objects that exist now.
@@ -57,6 +61,8 @@ type backupFile struct {
 	isRetired func(object.StoreID) bool
 	// epoch is the Serial of no object.
 	epoch object.Epoch
+	// termEndEpoch is above every epoch of the backup's term, and below those of later terms.
+	termEndEpoch object.Epoch
 	// hasEqualIntactBlocks has the result for each pair of listDamagedPairs.
 	hasEqualIntactBlocks map[[2]object.ID]bool
 }
@@ -89,6 +95,7 @@ func (f *backupFile) reconcile() reconciliation {
 	result.record.GrantEpoch, result.record.History = f.record.GrantEpoch, f.record.History
 	// The grants and truncates since the backup are unknown, so no client may repeat an unsaved write.
 	result.record.Succession.TruncateEpoch = f.epoch
+	f.markRevivedContent()
 	f.objects = slices.DeleteFunc(slices.Clone(f.objects), f.wasOrphan)
 	if source, found := f.findSource(); found {
 		f.adoptObjects(&result, source)
@@ -126,6 +133,9 @@ func (f *backupFile) findMirror(found foundObject) (recovery.Mirror, bool) {
 
 // isComplete reports whether found holds at least what was saved at the time of the backup.
 func (f *backupFile) isComplete(found foundObject) bool {
+	if found.hasRevivedContent {
+		return false
+	}
 	if f.hasVerifiedContent(found) || f.provesCompleteness(found) {
 		return true
 	}
@@ -139,10 +149,13 @@ func (f *backupFile) isComplete(found foundObject) bool {
 // That holds even if the backup does not list the object, or its disk has been rolled back.
 func (f *backupFile) provesCompleteness(found foundObject) bool {
 	if truncateEpoch := f.record.Succession.TruncateEpoch; truncateEpoch > f.record.GrantEpoch {
-		// Further truncates raise no epoch, so only a write, or an object from after the backup, is known to follow them all.
-		_, isListed := f.findMirror(found)
-		isNewObject := !isListed && !found.isRolledBack && found.id.Serial > truncateEpoch && found.prefix.Epoch > truncateEpoch && f.isNewerThanMirrors(found)
-		return found.prefix.IsWhole() && (found.status.WriteEpoch > truncateEpoch || isNewObject)
+		// Further truncates raise no epoch. A write follows them all, as do an object from after the backup and the end of a copy that it has seen unfinished.
+		mirror, isListed := f.findMirror(found)
+		isNewObject := !isListed && found.id.Serial > truncateEpoch && f.isNewerThanMirrors(found)
+		wasCopyTarget := isListed && (mirror.Coverage == recovery.CoverageEmpty || mirror.Coverage == recovery.CoveragePartial) &&
+			mirror.RollbackEpoch >= found.rollbackEpoch && found.status.Length <= mirror.TruncateLength
+		isLaterCopy := (isNewObject || wasCopyTarget) && !found.isRolledBack && found.prefix.Epoch > truncateEpoch
+		return found.prefix.IsWhole() && (found.status.WriteEpoch > truncateEpoch || isLaterCopy)
 	}
 	// The fence that found a mirror lost had already marked it as complete.
 	mirror, isListed := f.findMirror(found)
@@ -203,7 +216,7 @@ func (f *backupFile) findSource() (foundObject, bool) {
 		}
 		return slices.MaxFunc(complete, f.compareSources), true
 	}
-	if len(f.objects) == 0 || !slices.ContainsFunc(f.objects, foundObject.mayBeWhole) || f.hasOtherContent(f.objects[0]) || len(f.selectIdentical(f.objects[0])) < int(f.inode.MirrorCount) {
+	if !f.isIdenticalSet() {
 		return foundObject{}, false
 	}
 	return f.objects[0], true
@@ -334,13 +347,14 @@ func (f *backupFile) adoptObjects(result *reconciliation, source foundObject) {
 	}
 	result.mirroredObjectCount, result.isContentUnknown = len(record.Mirrors), !f.hasVerifiedContent(source)
 	result.size, result.dataBytes = f.chooseSize(source), source.status.DataBlockCount*object.BlockSize
-	switch length := f.findPendingTruncate(source); {
-	case length < source.status.Length:
+	if length := f.findPendingTruncate(source); length < source.status.Length {
 		for index := range record.Mirrors {
 			record.Mirrors[index].TruncateLength = length
 		}
 		record.Length, record.IsUnverified, result.isContentUnknown = length, true, false
 		record.Evidence |= recovery.EvidenceServerFailure // It queues the repair that applies the truncate.
+	}
+	switch {
 	case f.hasOtherContent(source) || f.mayHaveRevokedWrites(source):
 		result.outcome = OutcomeConflict
 	case result.isContentUnknown && f.mayHaveChanged(source):
@@ -361,9 +375,13 @@ func (f *backupFile) mayHaveChanged(source foundObject) bool {
 		source.status.Length != f.inode.GetDataEnd() || f.chooseSize(source) != f.inode.Size
 }
 
-// findPendingTruncate returns the length of a truncate from before the backup that has reached
-// no mirror, or object.NoTruncate. It requires proof that the file has not changed since.
+// findPendingTruncate returns the length of a truncate from before the backup that source
+// lacks, or object.NoTruncate. It requires proof that source or the whole file has not changed since.
 func (f *backupFile) findPendingTruncate(source foundObject) uint64 {
+	// The first fence after the backup would have applied it, before any copy of newer data.
+	if mirror, isListed := f.findMirror(source); isListed && source.prefix.IsKnown() && max(source.status.WriteEpoch, source.truncateEpoch) <= f.record.GrantEpoch {
+		return mirror.TruncateLength
+	}
 	isUntouched := !f.record.HasIntent() && len(f.objects) == len(f.record.Mirrors) && !f.hasOtherContent(source) &&
 		f.findLastWrite(source).Epoch <= f.record.GrantEpoch
 	length := uint64(0)
@@ -382,8 +400,13 @@ func (f *backupFile) findPendingTruncate(source foundObject) uint64 {
 func (f *backupFile) recordMissingData(result *reconciliation) {
 	record := &result.record
 	result.outcome = OutcomeLost
+	hasNoTruncate := func(mirror recovery.Mirror) bool {
+		return wasComplete(&mirror) && mirror.TruncateLength == object.NoTruncate
+	}
 	for _, mirror := range f.record.Mirrors {
-		if wasComplete(&mirror) && !f.isReachable(mirror.Store) {
+		// The truncate of a candidate could cut newer data, so a mirror that has missed one becomes an orphan.
+		isCurrent := hasNoTruncate(mirror) || wasComplete(&mirror) && !slices.ContainsFunc(f.record.Mirrors, hasNoTruncate)
+		if isCurrent && !f.isReachable(mirror.Store) {
 			mirror.Coverage, mirror.TruncateLength = recovery.CoverageCandidate, object.NoTruncate
 			mirror.UnfencedState.DisableUndo()
 			if record.Mirrors = append(record.Mirrors, mirror); !f.isRetired(mirror.Store) {

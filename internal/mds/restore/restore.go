@@ -62,6 +62,8 @@ type Summary struct {
 	OrphanCount int `json:"orphan_count"`
 	// HasNewerPolicy means that the data servers had later export rules or host certificates than the backup, which now apply.
 	HasNewerPolicy bool `json:"has_newer_policy"`
+	// InactiveServers names the running data servers that the backup has as dead, draining or in maintenance, as they now are again.
+	InactiveServers []string `json:"inactive_servers,omitempty"`
 }
 
 // Run restores a backup. It works on a copy in the temporary directory and writes
@@ -128,7 +130,7 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 		return Summary{}, err
 	}
 	walk := fileWalk{
-		leader: leader, names: names, servers: servers, stored: stored, reportFile: config.ReportFile,
+		leader: leader, names: names, servers: servers, stored: stored, reportFile: config.ReportFile, termEndEpoch: getRestoreEpoch(backupTerm + 1),
 		isPurged: map[object.FileID]bool{}, reportByTrashedFile: map[object.FileID]FileReport{},
 		missingByContent: map[contentKey][]namespace.MissingContent{},
 		summary:          Summary{Term: term, ServerCount: len(servers), FileCounts: map[Outcome]int{}},
@@ -145,7 +147,11 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 		if err := serverregistry.RecordRestoredServer(leader, server.identity, server.sequence, term); err != nil {
 			return Summary{}, err
 		}
+		if server.stored.Policy != serverregistry.PolicyActive {
+			walk.summary.InactiveServers = append(walk.summary.InactiveServers, server.identity.Name)
+		}
 	}
+	slices.Sort(walk.summary.InactiveServers)
 	serverregistry.RecordRestore(leader, term)
 	if walk.summary.HasNewerPolicy, err = restorePolicy(ctx, leader, servers); err != nil {
 		return Summary{}, err

@@ -1,6 +1,8 @@
 package restore
 
 import (
+	"slices"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -67,6 +69,10 @@ func (w *fileWalk) detachSnapshots(file *backupFile) error {
 
 // adoptClone makes the objects of the unknown file id the content of a snapshot's file, if one lacks it. It returns their number.
 func (w *fileWalk) adoptClone(id object.FileID, objects []foundObject) (adoptedCount int, err error) {
+	// No client writes to the clone of a snapshot, so these objects are those of a new file, whatever their content.
+	if slices.ContainsFunc(objects, func(found foundObject) bool { return found.status.WriteEpoch != 0 }) {
+		return 0, nil
+	}
 	for _, source := range objects {
 		key := contentKey{source.status.Length, source.status.Digest}
 		missing := w.missingByContent[key]
@@ -84,7 +90,7 @@ func (w *fileWalk) adoptClone(id object.FileID, objects []foundObject) (adoptedC
 		}
 		file := backupFile{inode: inode, objects: objects, epoch: getRestoreEpoch(w.summary.Term)}
 		result := file.makeEmptyResult()
-		// The objects may instead be those of a new file with equal content, which must stay recoverable.
+		// The objects may instead be those of a new file that was cloned with equal content, which must stay recoverable.
 		result.record.OutlivesDeletion = true
 		result.record.Succession.TruncateEpoch = file.epoch
 		file.adoptObjects(&result, source)

@@ -29,6 +29,8 @@ type fileWalk struct {
 	stored     map[object.StoreID]serverregistry.StoredServer
 	reportFile func(FileReport)
 	summary    Summary
+	// termEndEpoch is that of backupFile.
+	termEndEpoch object.Epoch
 	// isPurged has the files that were in the trash at the backup, and whose data is gone.
 	isPurged map[object.FileID]bool
 	// reportByTrashedFile holds the reports that wait for the path of a trash entry.
@@ -87,7 +89,8 @@ func (w *fileWalk) findNextFile(ctx context.Context, previous object.FileID) (ne
 	return next, ctx.Err()
 }
 
-// takeObjects returns the objects of a file, except those that were dropped before the backup.
+// takeObjects returns the objects of a file, except those that were dropped before the backup. The restore
+// of an older backup can have made one a mirror again, so that it holds newer data. Its deletion is then canceled.
 func (w *fileWalk) takeObjects(ctx context.Context, id object.FileID) (objects []foundObject, err error) {
 	for _, server := range w.servers {
 		for len(server.page) > 0 && server.page[0].id.File == id {
@@ -97,7 +100,10 @@ func (w *fileWalk) takeObjects(ctx context.Context, id object.FileID) (objects [
 			if err = errors.Join(err, server.fillPage(ctx)); err != nil {
 				return nil, err
 			}
-			if !isDropped {
+			if found.wasDeletionQueued = isDropped && found.isUsedAfter(w.termEndEpoch); found.wasDeletionQueued {
+				serverregistry.CancelStoredDeletion(w.leader, found.store, found.id)
+			}
+			if !isDropped || found.wasDeletionQueued {
 				objects = append(objects, found)
 			}
 		}
@@ -128,7 +134,10 @@ func (w *fileWalk) reconcileFile(ctx context.Context, id object.FileID, objects 
 	if err != nil {
 		return err
 	}
-	file := backupFile{record: stored.Record, inode: inode, objects: objects, isReachable: w.isReachable, isRetired: w.isRetired, epoch: getRestoreEpoch(w.summary.Term)}
+	file := backupFile{
+		record: stored.Record, inode: inode, objects: objects, isReachable: w.isReachable, isRetired: w.isRetired,
+		epoch: getRestoreEpoch(w.summary.Term), termEndEpoch: w.termEndEpoch,
+	}
 	var isShared bool
 	if !inode.IsSnapshotContent() {
 		if isShared, err = w.names.IsContentShared(id); err != nil {

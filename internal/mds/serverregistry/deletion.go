@@ -228,3 +228,8 @@ func HasDeletionRecord(leader *metastore.Leader, store object.StoreID, id object
 	_, found, err := leader.Get(makeDeletionKey(store, id))
 	return found, err
 }
+
+// CancelStoredDeletion removes a deletion record from metadata that has no Registry.
+func CancelStoredDeletion(leader *metastore.Leader, store object.StoreID, id object.ID) {
+	records.Delete(leader, makeDeletionKey(store, id))
+}

@@ -16,6 +16,7 @@ type StoredServer struct {
 	Name, ControlAddress string
 	Boot                 object.BootID
 	RollbackEpoch        object.Epoch
+	Policy               Policy
 	// IsRetired means that the store was declared dead, replaced or removed.
 	IsRetired bool
 
@@ -44,7 +45,7 @@ func LoadStoredServers(leader *metastore.Leader) (clusterID uint64, servers map[
 		record.Sequence = max(record.Sequence, uint64(receiptSequence.GetValue()))
 		servers[record.Store] = StoredServer{
 			Name: record.Name, ControlAddress: record.ControlAddress, Boot: record.Boot, record: record,
-			RollbackEpoch: record.RollbackEpoch, IsRetired: record.IsReplaced || record.Policy == PolicyDead,
+			RollbackEpoch: record.RollbackEpoch, Policy: record.Policy, IsRetired: record.IsReplaced || record.Policy == PolicyDead,
 		}
 	}
 	return cluster.ClusterID, servers, errors.Join(clusterErr, serversErr)

@@ -160,6 +160,9 @@ func (r *Registry) publishWitnessStates() {
 }
 
 func (r *Registry) replaceWitnesses() {
+	if err := r.synchronizeWitnessRecord(); err != nil && r.ctx.Err() == nil {
+		r.witnessWarningLimit.Do(func() { r.config.Logger.Warn("cannot read the record of the dedicated witnesses", "error", err) })
+	}
 	survey := r.surveyWitnesses()
 	if !r.IsConfirmed() || !survey.isChangeDue() {
 		return
