@@ -26,6 +26,7 @@ func (fs *fileSystem) keepLeaseExtension(ctx context.Context) {
 		}
 		if err := fs.client.ExtendPushLease(ctx, extension); err == nil {
 			declared, declaredRecoveryCount = extension, recoveryCount
+			fs.logger.Info("the server has extended the push lease", "extension", extension)
 		} else if ctx.Err() == nil {
 			fs.logger.Debug("the server has not extended the push lease", "extension", extension, "error", err)
 		}
