@@ -29,6 +29,8 @@ type auditTable struct {
 	// treeGeneration grows after each change of roots, and after each move of a directory into, out of or within an audited tree.
 	treeGeneration atomic.Uint64
 	cache          auditCache
+	// retiringRoots has the roots that RetireAuditRoot is removing, as keys.
+	retiringRoots sync.Map
 }
 
 func makeAuditRootKey(directory object.FileID) []byte {
@@ -45,7 +47,7 @@ func (n *Namespace) loadAuditRoots() error {
 	})
 }
 
-// GetAuditRoots returns the set of the roots of the audited trees. It is read-only.
+// GetAuditRoots returns the set of the roots of the audited trees, the retired ones included. It is read-only.
 func (n *Namespace) GetAuditRoots() map[object.FileID]bool { return *n.audit.roots.Load() }
 
 // SetAuditRoot makes directory the root of an audited tree, or ends that. A root cannot be removed.
@@ -64,6 +66,7 @@ func (n *Namespace) SetAuditRoot(directory object.FileID, isRoot bool) error {
 	} else {
 		delete(roots, directory)
 		t.batch.Delete(makeAuditRootKey(directory))
+		t.deleteRetiredRoots(roots)
 	}
 	// An operation that is submitted while the record and the set differ must get an entry.
 	if isRoot {
@@ -109,7 +112,7 @@ func (n *Namespace) IsEntryAudited(location Location) bool {
 
 // isAudited is true if file, or one of its ancestors in the snapshot, is audited as a live file.
 func (r snapshotReader) isAudited(file object.FileID) (bool, error) {
-	if isAudited := r.namespace.IsAudited(file); isAudited || file == r.snapshot.Directory {
+	if isAudited := r.namespace.GetAuditRoots()[file] || r.namespace.IsAudited(file); isAudited || file == r.snapshot.Directory {
 		return isAudited, nil
 	}
 	inode, err := r.readInode(file)

@@ -195,7 +195,7 @@ func (t *transaction) decrementLinkCount(file *Inode, directory object.FileID, n
 	switch {
 	case file.entryCount > 0, file.Type == TypeDirectory && t.snapshots.hasTree(file.ID):
 		return 0, syscall.ENOTEMPTY
-	case t.namespace.GetAuditRoots()[file.ID]:
+	case t.namespace.isProtectedAuditRoot(file.ID):
 		// A new directory at its path would not be audited.
 		return 0, syscall.ENOTEMPTY
 	case file.Type == TypeDirectory, file.Type != TypeRegular && file.LinkCount == 1:

@@ -15,7 +15,9 @@ import (
 func (b *Backend) GetAuditSettings(ctx context.Context) (admin.AuditSettings, error) {
 	settings := admin.AuditSettings{Retention: b.AuditLog.GetRetention()}
 	for directory := range b.Namespace.GetAuditRoots() {
-		settings.Paths = append(settings.Paths, b.findPath(directory))
+		if !b.Namespace.IsRetiredAuditRoot(directory) {
+			settings.Paths = append(settings.Paths, b.findPath(directory))
+		}
 	}
 	slices.SortFunc(settings.Paths, bytes.Compare)
 	return settings, b.finishCall(ctx, nil)

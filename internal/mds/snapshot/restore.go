@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"path"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/linkedpath"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -35,7 +37,16 @@ func (m *Manager) haveSameContent(first, second object.FileID) bool {
 }
 
 // restoredDirectory is a live directory, and its counterpart in the snapshot that is restored.
-type restoredDirectory struct{ live, version object.FileID }
+type restoredDirectory struct {
+	live, version object.FileID
+	path          *linkedpath.Path
+}
+
+// removedEntry is a live name that the snapshot lacks.
+type removedEntry struct {
+	location namespace.Location
+	parent   restoredDirectory
+}
 
 // restoration is one RestoreSnapshot. It addresses files by their directories' IDs, so no symbolic link can lead it out of its tree.
 type restoration struct {
@@ -45,11 +56,14 @@ type restoration struct {
 	reportFailure   func(error)
 	clones          errgroup.Group
 	// directoryByPath has each directory whose attributes or entries are changed, with its ancestors.
-	directoryByPath map[string]restoredDirectory
+	// Its keys are digests, because the paths of a tree need memory that is quadratic in its depth.
+	directoryByPath map[[sha256.Size]byte]restoredDirectory
+	// isReplacedByRoot has the roots of audited trees whose path in the snapshot has another audited directory.
+	isReplacedByRoot map[object.FileID]bool
 	// linkedFileByID has the live file that stands for each restored file with several names.
 	linkedFileByID map[object.FileID]object.FileID
-	// removedPaths go last, so that a renamed file can first get its old name back.
-	removedPaths []string
+	// removedEntries go last, so that a renamed file can first get its old name back.
+	removedEntries []removedEntry
 	// skippedPrefix starts the paths below the latest directory that is removed or could not be created.
 	skippedPrefix string
 }
@@ -66,8 +80,8 @@ func (m *Manager) RestoreSnapshot(ctx context.Context, current, target namespace
 	var failureMutex sync.Mutex
 	var hasFailed bool
 	r := &restoration{
-		Manager: m, ctx: ctx, current: current, target: target, directoryByPath: map[string]restoredDirectory{},
-		linkedFileByID: map[object.FileID]object.FileID{},
+		Manager: m, ctx: ctx, current: current, target: target, directoryByPath: map[[sha256.Size]byte]restoredDirectory{},
+		linkedFileByID: map[object.FileID]object.FileID{}, isReplacedByRoot: map[object.FileID]bool{},
 		reportFailure: func(err error) {
 			failureMutex.Lock()
 			defer failureMutex.Unlock()
@@ -94,18 +108,18 @@ func (m *Manager) RestoreSnapshot(ctx context.Context, current, target namespace
 	if err := cmp.Or(err, r.clones.Wait()); err != nil {
 		return 0, err
 	}
-	for _, removedPath := range r.removedPaths {
-		location, err := r.locatePath(removedPath)
-		if err == nil {
-			err = r.removeTree(location)
+	for _, removed := range r.removedEntries {
+		if err := r.removeTree(removed.location); err != nil {
+			r.checkResult(removed.parent.path.Join(removed.location.Name).String(), err)
 		}
-		r.checkResult(removedPath, err)
 	}
 	if ctx.Err() != nil {
 		return 0, ctx.Err() // The directories may still have newer files, so they stay restricted.
 	}
-	for directoryPath, directory := range r.directoryByPath {
-		r.checkResult(directoryPath, m.Namespace.RestoreAttributes(directory.live, directory.version))
+	for _, directory := range r.directoryByPath {
+		if err := m.Namespace.RestoreAttributes(directory.live, directory.version); err != nil {
+			r.checkResult(directory.path.String(), err)
+		}
 	}
 	if hasFailed || ctx.Err() != nil {
 		return changeCount, ctx.Err()
@@ -122,16 +136,18 @@ func (r *restoration) checkResult(filePath string, err error) {
 	}
 }
 
-// locatePath returns the live directory entry for filePath.
-func (r *restoration) locatePath(filePath string) (namespace.Location, error) {
+// locatePath returns the live directory entry for filePath, and its directory.
+func (r *restoration) locatePath(filePath string) (namespace.Location, restoredDirectory, error) {
 	parentPath, name := path.Split(filePath)
 	parent, err := r.findDirectory(strings.TrimSuffix(parentPath, "/"))
-	return namespace.Location{Directory: parent.live, Name: name}, err
+	// A substring would keep the whole path in memory.
+	return namespace.Location{Directory: parent.live, Name: strings.Clone(name)}, parent, err
 }
 
 // findDirectory returns the directory that the target snapshot has at directoryPath. It creates the live one if necessary.
 func (r *restoration) findDirectory(directoryPath string) (directory restoredDirectory, err error) {
-	if directory, found := r.directoryByPath[directoryPath]; found {
+	digest := sha256.Sum256([]byte(directoryPath))
+	if directory, found := r.directoryByPath[digest]; found {
 		return directory, nil
 	}
 	if directoryPath == "" {
@@ -143,7 +159,7 @@ func (r *restoration) findDirectory(directoryPath string) (directory restoredDir
 		err = cmp.Or(r.Namespace.RestrictDirectory(directory.live, directory.version), r.restoreAuditing(directory))
 	}
 	if err == nil {
-		r.directoryByPath[directoryPath] = directory
+		r.directoryByPath[digest] = directory
 	}
 	return directory, err
 }
@@ -167,14 +183,14 @@ func (r *restoration) findRoot() (root restoredDirectory, err error) {
 	if index < 0 {
 		return root, syscall.ESTALE
 	}
-	root.live = snapshots[index].Directory
+	root.live, root.path = snapshots[index].Directory, linkedpath.New("")
 	root.version, err = r.Namespace.GetVersionID(r.target, root.live)
 	return root, err
 }
 
 func (r *restoration) restoreDirectory(directoryPath string) (directory restoredDirectory, err error) {
-	parentPath, name := path.Split(directoryPath)
-	parent, err := r.findDirectory(strings.TrimSuffix(parentPath, "/"))
+	location, parent, err := r.locatePath(directoryPath)
+	name := location.Name
 	if err != nil {
 		return directory, err
 	}
@@ -184,9 +200,9 @@ func (r *restoration) restoreDirectory(directoryPath string) (directory restored
 	}
 	live, err := r.Namespace.Lookup(superuser, parent.live, name)
 	if errors.Is(err, syscall.ENOENT) || err == nil && live.Type != namespace.TypeDirectory {
-		live.ID, err = r.restoreName(namespace.Location{Directory: parent.live, Name: name}, version.ID, 0)
+		live.ID, err = r.restoreName(location, version.ID, 0)
 	}
-	return restoredDirectory{live: live.ID, version: version.ID}, err
+	return restoredDirectory{live: live.ID, version: version.ID, path: parent.path.Join(name)}, err
 }
 
 func (r *restoration) applyDifference(difference *namespace.Difference) error {
@@ -198,11 +214,12 @@ func (r *restoration) applyDifference(difference *namespace.Difference) error {
 		}
 		return err
 	}
-	if r.skippedPrefix = difference.Path + "/"; file.ID == 0 {
-		r.removedPaths = append(r.removedPaths, difference.Path)
+	r.skippedPrefix = difference.Path + "/"
+	location, parent, err := r.locatePath(difference.Path)
+	if err == nil && file.ID == 0 {
+		r.removedEntries = append(r.removedEntries, removedEntry{location, parent})
 		return nil
 	}
-	location, err := r.locatePath(difference.Path)
 	if err == nil && difference.Old.Type == namespace.TypeDirectory {
 		err = r.removeTree(location)
 	}
@@ -297,7 +314,9 @@ func (r *restoration) removeTree(location namespace.Location) error {
 		}
 	}
 	var result namespace.RemoveResult
-	if err == nil {
+	if err == nil && r.isReplacedByRoot[inode.ID] {
+		result, err = r.Namespace.RetireAuditRoot(location, inode.ID)
+	} else if err == nil {
 		result, err = r.Namespace.Remove(superuser, location.Directory, location.Name, nil)
 	}
 	r.releaseOrphan(result.Orphan)

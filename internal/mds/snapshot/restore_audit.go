@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,8 +14,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// A restore creates a renamed directory again. The root of an audited tree must keep its ID instead, because
-// its versions in all snapshots are audited by that ID. So it is moved back before the differences are computed.
+// A restore creates a renamed directory again. The root of an audited tree is moved back instead, before the differences are computed.
+// If it cannot leave its quota, or its former name has a directory that must stay, its replacement is audited and the root is retired.
 
 // movedDirectory is a live directory, with its path in the snapshot that is restored.
 type movedDirectory struct {
@@ -50,7 +51,7 @@ func (r *restoration) moveAuditRootsBack() (movedCount int, _ error) {
 	}
 	slices.SortFunc(roots, func(a, b movedDirectory) int { return strings.Count(a.path, "/") - strings.Count(b.path, "/") })
 	for _, root := range roots {
-		r.checkResult(root.path, r.moveDirectory(root))
+		r.checkResult(root.path, r.returnAuditRoot(root, roots))
 	}
 	return len(roots), nil
 }
@@ -64,12 +65,63 @@ func (r *restoration) renameToTemporary(location namespace.Location) error {
 	return nil
 }
 
-func (r *restoration) moveDirectory(directory movedDirectory) error {
-	source, sourceErr := r.Namespace.FindLocation(directory.id)
-	target, targetErr := r.locatePath(directory.path)
-	if err := cmp.Or(sourceErr, targetErr); err != nil {
+// returnAuditRoot gives the path of root in the snapshot an audited directory, if possible root itself.
+func (r *restoration) returnAuditRoot(root movedDirectory, movedRoots []movedDirectory) error {
+	source, err := r.Namespace.FindLocation(root.id)
+	if err != nil {
 		return err
 	}
+	target, _, err := r.locatePath(root.path)
+	var mustStay bool
+	if err == nil {
+		mustStay, err = r.hasOperatorSettings(target, movedRoots)
+	}
+	if err == nil && !mustStay {
+		if err = r.moveDirectory(root, source, target); err == nil {
+			return nil
+		}
+	}
+	// If another root has taken that name, the differences remove the temporary one.
+	if _, renameErr := r.Namespace.RenameExclusive(superuser, source, root.origin, nil); !errors.Is(renameErr, syscall.EEXIST) && renameErr != nil {
+		return errors.Join(err, renameErr)
+	}
+	if err != nil && !errors.Is(err, syscall.EXDEV) {
+		return err
+	}
+	_, err = r.findDirectory(root.path)
+	r.isReplacedByRoot[root.id] = err == nil
+	return err
+}
+
+// hasOperatorSettings reports whether the tree at location has a quota, a snapshot or an audited directory other than movedRoots.
+func (r *restoration) hasOperatorSettings(location namespace.Location, movedRoots []movedDirectory) (bool, error) {
+	tree, err := r.Namespace.Lookup(superuser, location.Directory, location.Name)
+	if errors.Is(err, syscall.ENOENT) || err == nil && tree.Type != namespace.TypeDirectory {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	directories := maps.Clone(r.Namespace.GetAuditRoots())
+	for _, quota := range r.Namespace.ListQuotas() {
+		directories[quota.Directory] = true
+	}
+	for _, snapshot := range r.Namespace.ListSnapshots(namespace.SnapshotReady) {
+		directories[snapshot.Directory] = true
+	}
+	for _, root := range movedRoots {
+		delete(directories, root.id)
+	}
+	for directory := range directories {
+		if ancestors, err := r.Namespace.ListAncestors(directory); slices.Contains(ancestors, tree.ID) {
+			return true, nil
+		} else if err != nil && !errors.Is(err, syscall.ESTALE) {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+func (r *restoration) moveDirectory(directory movedDirectory, source, target namespace.Location) error {
 	if source.Directory != target.Directory {
 		inode, err := r.Namespace.GetInode(directory.id)
 		if err != nil {
@@ -81,10 +133,10 @@ func (r *restoration) moveDirectory(directory movedDirectory) error {
 		}
 		moved := namespace.Location{Directory: target.Directory, Name: source.Name}
 		if _, err := r.Namespace.RenameExclusive(superuser, source, moved, nil); err != nil {
-			// A directory cannot leave its quota, so the restore creates another one.
-			_, attributeErr := r.Namespace.SetAttributes(superuser, directory.id, namespace.Attributes{UID: &inode.UID, Mode: &inode.Mode}, nil)
-			_, renameErr := r.Namespace.RenameExclusive(superuser, source, directory.origin, nil)
-			return errors.Join(err, attributeErr, renameErr)
+			if _, attributeErr := r.Namespace.SetAttributes(superuser, directory.id, namespace.Attributes{UID: &inode.UID, Mode: &inode.Mode}, nil); attributeErr != nil {
+				return attributeErr
+			}
+			return err
 		}
 		source = moved
 	}
