@@ -146,7 +146,11 @@ func (r *Run) prepareUpdate(ctx context.Context, prefix string, options Options)
 		return err
 	}
 	// Otherwise each failed run would leave one more snapshot.
-	for index, isNeeded := range r.plan.ListNeededStates() {
+	var skippedPathHashes []uint64
+	for _, earlier := range states {
+		skippedPathHashes = append(skippedPathHashes, earlier.skippedPathHash)
+	}
+	for index, isNeeded := range r.plan.ListNeededStates(skippedPathHashes) {
 		if !isNeeded && states[index].isPartial {
 			if err := deleteStates(ctx, r.source, states[index:index+1]); err != nil {
 				return err
@@ -163,7 +167,7 @@ func (r *Run) locateState(earlier state) transfer.Location {
 func (r *Run) planUpdate(ctx context.Context, states []state, options Options) (*transfer.ReplicaPlan, error) {
 	replica := transfer.Replica{
 		Source: r.locateState(r.current), Destination: r.destination.Location, VerifiedTime: r.current.verifiedTime,
-		IsComplete: len(states) == 1 && !states[0].isPartial, ChangeByPath: map[string]*transfer.ReplicaChange{},
+		IsComplete: len(states) == 1 && !states[0].isPartial, ChangeByPath: map[transfer.PathDigest]*transfer.ReplicaChange{},
 		ReportComparison: options.ReportComparison, ReportForeignFile: options.ReportForeignFile,
 	}
 	for index, earlier := range states {
@@ -178,8 +182,8 @@ func (r *Run) planUpdate(ctx context.Context, states []state, options Options) (
 	return transfer.PlanReplica(ctx, replica)
 }
 
-func addChange(changeByPath map[string]*transfer.ReplicaChange, stateIndex int, difference *admin.SnapshotDifference) {
-	changedPath := string(difference.Path)
+func addChange(changeByPath map[transfer.PathDigest]*transfer.ReplicaChange, stateIndex int, difference *admin.SnapshotDifference) {
+	changedPath := transfer.ComputePathDigest(difference.Path)
 	change := changeByPath[changedPath]
 	if change == nil {
 		change = &transfer.ReplicaChange{Exists: difference.New.ID != 0}
@@ -188,14 +192,15 @@ func addChange(changeByPath map[string]*transfer.ReplicaChange, stateIndex int, 
 	change.LastState = stateIndex
 	hasContent := false
 	for _, oldPath := range difference.OldPaths {
-		if string(oldPath) == changedPath {
+		equalPath := transfer.ComputePathDigest(oldPath)
+		if equalPath == changedPath {
 			hasContent = true
 			continue
 		}
 		if change.EqualStatesByPath == nil {
-			change.EqualStatesByPath = map[string][]int{}
+			change.EqualStatesByPath = map[transfer.PathDigest][]int{}
 		}
-		change.EqualStatesByPath[string(oldPath)] = append(change.EqualStatesByPath[string(oldPath)], stateIndex)
+		change.EqualStatesByPath[equalPath] = append(change.EqualStatesByPath[equalPath], stateIndex)
 	}
 	if !hasContent {
 		change.OutdatedStates = append(change.OutdatedStates, stateIndex)
@@ -207,12 +212,21 @@ func (r *Run) CountBytes() int64 { return r.plan.CountBytes() }
 
 // Apply is transfer.ReplicaPlan.Apply. Finish must follow, unless it returns an error or counts one.
 func (r *Run) Apply(ctx context.Context, options transfer.Options, reportSkip func(path string)) (transfer.Summary, error) {
-	return r.plan.Apply(fsclient.WithoutSymlinks(ctx), options, reportSkip, func(isLast bool) error {
+	skippedPathHash := r.plan.HashSkippedPaths()
+	summary, err := r.plan.Apply(fsclient.WithoutSymlinks(ctx), options, reportSkip, func(isLast bool) error {
 		if isLast {
 			return r.recordVerification(ctx)
 		}
 		return r.saveCheckpoint(ctx)
 	})
+	if err == nil && r.plan.HasUncheckedFile() && r.checkpoint.ID != 0 {
+		err = r.source.Snapshots.DeleteSnapshot(ctx, r.checkpoint.ID)
+	}
+	if err == nil && skippedPathHash != 0 {
+		r.current.skippedPathHash = skippedPathHash
+		err = r.renameState(ctx, r.current)
+	}
+	return summary, err
 }
 
 func (r *Run) saveCheckpoint(ctx context.Context) (err error) {

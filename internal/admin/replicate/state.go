@@ -15,7 +15,9 @@ const (
 	timeLayout = "2006-01-02T150405.000Z"
 	// verifiedTimeSeparator precedes state.verifiedTime in a name.
 	verifiedTimeSeparator = "_"
-	partialSuffix         = ".partial"
+	// skippedPathSeparator precedes state.skippedPathHash.
+	skippedPathSeparator = "+"
+	partialSuffix        = ".partial"
 )
 
 // state is a snapshot whose name says what is known about a destination.
@@ -25,6 +27,8 @@ type state struct {
 	baseName string
 	// verifiedTime is the ctime that the destination's root had when all its files were last checked, or 0.
 	verifiedTime int64
+	// skippedPathHash is the transfer.ReplicaPlan.HashSkippedPaths of the run, or 0.
+	skippedPathHash uint64
 	// isPartial means that the destination may have the snapshot in part.
 	isPartial bool
 }
@@ -33,6 +37,9 @@ func (s state) formatName() string {
 	name := s.baseName
 	if s.verifiedTime != 0 {
 		name = fmt.Sprint(name, verifiedTimeSeparator, s.verifiedTime)
+	}
+	if s.skippedPathHash != 0 {
+		name += skippedPathSeparator + strconv.FormatUint(s.skippedPathHash, 16)
 	}
 	if s.isPartial {
 		name += partialSuffix
@@ -51,9 +58,11 @@ func listStates(ctx context.Context, tree Tree, namePrefix string) (states []sta
 	snapshots, err := tree.Snapshots.ListSnapshots(ctx, admin.SnapshotSelection{Path: []byte(tree.Path)})
 	for _, snapshot := range snapshots {
 		name, isPartial := strings.CutSuffix(string(snapshot.Name), partialSuffix)
+		name, hashText, _ := strings.Cut(name, skippedPathSeparator)
+		skippedPathHash, _ := strconv.ParseUint(hashText, 16, 64) // As for verifiedTime.
 		baseName, verifiedTimeText, _ := strings.Cut(name, verifiedTimeSeparator)
 		verifiedTime, _ := strconv.ParseInt(verifiedTimeText, 10, 64) // Any other text fails the comparison of the names.
-		parsed := state{snapshot, baseName, verifiedTime, isPartial}
+		parsed := state{snapshot, baseName, verifiedTime, skippedPathHash, isPartial}
 		timeText, hasPrefix := strings.CutPrefix(baseName, namePrefix)
 		if _, timeErr := time.Parse(timeLayout, timeText); hasPrefix && timeErr == nil && parsed.formatName() == string(snapshot.Name) {
 			states = append(states, parsed)

@@ -112,11 +112,11 @@ func (c ConfinedLocal) Lstat(_ context.Context, name string) (fs.FileInfo, error
 	return readConfined(c.accessName, name, os.Lstat)
 }
 
-// ListDirectory implements FileSystem.
-func (c ConfinedLocal) ListDirectory(ctx context.Context, name string) iter.Seq2[fs.FileInfo, error] {
+// ListDirectory implements FileSystem. It keeps the atime if it can.
+func (c ConfinedLocal) ListDirectory(_ context.Context, name string) iter.Seq2[fs.FileInfo, error] {
 	return func(yield func(fs.FileInfo, error) bool) {
 		if err := c.accessFile(name, func(name string) error {
-			for info, err := range (Local{}).ListDirectory(ctx, name+"/.") {
+			for info, err := range listLocalDirectory(name+"/.", unix.O_NOATIME) {
 				if err != nil || !yield(info, nil) {
 					return err
 				}

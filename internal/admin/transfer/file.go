@@ -16,7 +16,7 @@ import (
 // chunkSize is the unit of reads and writes, in bytes.
 const chunkSize = 1 << 20
 
-// MaxProgressBytes limits the argument of Options.ReportProgress for data that is read and written.
+// MaxProgressBytes limits the argument of Options.ReportProgress for data that is read and written, unlike a clone or a skipped hole.
 const MaxProgressBytes = chunkSize
 
 // blockSize is the alignment of the holes at both ends of a chunk, in bytes.
@@ -221,6 +221,11 @@ func (c *copier) copyChunks(ctx context.Context, input io.Reader, output File, m
 		}
 		if mode == writeSparse {
 			endsInHole, err = writeSparseChunk(output, buffer[:count], size)
+			if err == nil && endsInHole && !isEnd {
+				var holeLength int64
+				holeLength, err = skipHole(input, size+int64(count))
+				count += int(holeLength)
+			}
 		} else {
 			_, err = output.Write(buffer[:count])
 		}

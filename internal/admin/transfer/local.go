@@ -34,8 +34,16 @@ func (Local) Lstat(_ context.Context, path string) (fs.FileInfo, error) { return
 
 // ListDirectory implements FileSystem.
 func (Local) ListDirectory(_ context.Context, path string) iter.Seq2[fs.FileInfo, error] {
+	return listLocalDirectory(path, 0)
+}
+
+// listLocalDirectory opens path with optionalFlag, unless the caller lacks the right to use it.
+func listLocalDirectory(path string, optionalFlag int) iter.Seq2[fs.FileInfo, error] {
 	return func(yield func(fs.FileInfo, error) bool) {
-		directory, err := os.Open(path)
+		directory, err := os.OpenFile(path, os.O_RDONLY|optionalFlag, 0)
+		if errors.Is(err, unix.EPERM) {
+			directory, err = os.Open(path)
+		}
 		if err != nil {
 			yield(nil, err)
 			return

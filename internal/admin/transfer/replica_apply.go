@@ -23,6 +23,7 @@ type replicaUpdate struct {
 	*copier
 	// hasUnknownAttributes means that only its ctime may show that a target differs from its source.
 	hasUnknownAttributes atomic.Bool
+	checkedVersions
 }
 
 // Apply makes the destination equal to the source, durably. As Copy does, it continues after a path has failed, and counts that in the Summary.
@@ -32,10 +33,13 @@ func (p *ReplicaPlan) Apply(ctx context.Context, options Options, reportSkip fun
 	options.IsRecursive, options.IsArchive = true, true
 	u := &replicaUpdate{copier: &copier{options: options}}
 	for _, node := range p.listNodes() {
+		if node.target.info != nil && !node.target.isDirectory() {
+			u.addVersion(node.target.getStatus())
+		}
 		if node.err != nil {
 			u.recordAttributeError(ctx, node.err)
 		} else if node.source.info != nil && !isReplicable(node.source.info) {
-			reportSkip(node.source.Path)
+			reportSkip(node.source.getLocation().Path)
 		}
 	}
 	bottomUp := slices.Clone(p.levels)
@@ -58,16 +62,17 @@ func (p *ReplicaPlan) Apply(ctx context.Context, options Options, reportSkip fun
 	for _, isRenamed := range [...]bool{true, false} {
 		_ = applyInParallel(ctx, p.files, func(file *replicaFile) {
 			if file.isRenamed() == isRenamed {
-				u.replicateFile(ctx, file)
+				u.replicateAndRecord(ctx, file)
 			}
 		})
 		for _, directory := range stagingDirectories {
-			u.recordError(ctx, directory.FileSystem.Remove(ctx, directory.Path))
+			u.recordError(ctx, directory.root.FileSystem.Remove(ctx, directory.getLocation().Path))
 		}
 		stagingDirectories = nil
 	}
 	stopCheckpoints()
 	applyByLevel(bottomUp, u.finishDirectory)
+	p.findConcurrentChanges(ctx, u)
 	if ctx.Err() == nil && u.summary.ErrorCount > 0 && !u.hasUnknownAttributes.Load() {
 		u.recordError(ctx, saveCheckpoint(true))
 	}
@@ -111,7 +116,7 @@ func (u *replicaUpdate) recordAttributeError(ctx context.Context, err error) {
 
 // openDirectory lets the owner change the entries of an existing directory. A failure shows in the steps that need that.
 func (u *replicaUpdate) openDirectory(ctx context.Context, node *replicaNode) {
-	target := node.target
+	target := node.target.getEntry()
 	if !target.isDirectory() {
 		return
 	}
@@ -119,14 +124,17 @@ func (u *replicaUpdate) openDirectory(ctx context.Context, node *replicaNode) {
 		_ = target.FileSystem.SetAttributes(ctx, target.Path, Permissions{Mode: mode | ownerPermissions}, Times{Modify: target.info.ModTime()})
 	}
 	if node.hasContent && !node.hasMetadata {
-		u.protectDirectory(ctx, node.source, target)
+		u.protectDirectory(ctx, node.source.getEntry(), target)
 	}
 }
 
 // stageRenamedFiles links each renamed file into a private directory, so that its former name can be removed or replaced. That
 // directory is in the nearest one above the new name, and so normally in its quota. A file that cannot be linked there is copied.
-func stageRenamedFiles(ctx context.Context, files []*replicaFile) (directories []Location) {
-	directoryByParent := map[*replicaNode]Location{}
+func stageRenamedFiles(ctx context.Context, files []*replicaFile) (directories []replicaEntry) {
+	makeTemporaryChild := func(parent replicaEntry) replicaEntry {
+		return parent.joinChild(parent.path.Join(makeTemporaryName(Location{Path: temporaryPrefix})), nil)
+	}
+	directoryByParent := map[*replicaNode]replicaEntry{}
 	for _, file := range files {
 		if !file.isRenamed() {
 			continue
@@ -137,16 +145,20 @@ func stageRenamedFiles(ctx context.Context, files []*replicaFile) (directories [
 		}
 		directory, exists := directoryByParent[parent]
 		if !exists {
-			directory = makeTemporaryLocation(parent.target.join(temporaryPrefix))
-			if directoryByParent[parent] = directory; directory.FileSystem.Mkdir(ctx, directory.Path, ownerPermissions) == nil {
+			directory = makeTemporaryChild(parent.target)
+			if directoryByParent[parent] = directory; directory.root.FileSystem.Mkdir(ctx, directory.getLocation().Path, ownerPermissions) == nil {
 				directories = append(directories, directory)
 			}
 		}
-		file.staged = makeTemporaryLocation(directory.join(temporaryPrefix))
+		file.staged = makeTemporaryChild(directory)
 	}
 	_ = applyInParallel(ctx, files, func(file *replicaFile) { // The caller notices the end of ctx.
-		if file.isRenamed() && file.staged.FileSystem.Link(ctx, file.existing.target.Path, file.staged.Path) != nil {
-			file.existing = nil
+		if !file.isRenamed() {
+			return
+		}
+		file.checkExisting(ctx)
+		if staged := file.staged.getLocation(); staged.FileSystem.Link(ctx, file.existing.target.getLocation().Path, staged.Path) != nil {
+			file.existing, file.isSuspect = nil, false
 		}
 	})
 	return directories
@@ -154,7 +166,7 @@ func stageRenamedFiles(ctx context.Context, files []*replicaFile) (directories [
 
 func (u *replicaUpdate) removeObsoleteTarget(ctx context.Context, node *replicaNode) {
 	if node.isTargetObsolete() {
-		node.err = node.target.FileSystem.Remove(ctx, node.target.Path)
+		node.err = node.target.root.FileSystem.Remove(ctx, node.target.getLocation().Path)
 		u.recordError(ctx, node.err)
 		node.target.info = nil
 	}
@@ -163,7 +175,7 @@ func (u *replicaUpdate) removeObsoleteTarget(ctx context.Context, node *replicaN
 func (u *replicaUpdate) createDirectory(ctx context.Context, node *replicaNode) {
 	if node.source.isDirectory() && !node.target.isDirectory() {
 		if node.err = node.parent.err; node.err == nil {
-			node.err = node.target.FileSystem.Mkdir(ctx, node.target.Path, ownerPermissions)
+			node.err = node.target.root.FileSystem.Mkdir(ctx, node.target.getLocation().Path, ownerPermissions)
 			u.recordError(ctx, node.err)
 		}
 	}
@@ -171,23 +183,23 @@ func (u *replicaUpdate) createDirectory(ctx context.Context, node *replicaNode) 
 
 func (u *replicaUpdate) finishDirectory(ctx context.Context, node *replicaNode) {
 	if node.source.isDirectory() {
-		u.recordAttributeError(ctx, u.replaceAttributes(ctx, node.source, node.target.Location))
+		u.recordAttributeError(ctx, u.replaceAttributes(ctx, node.source.getEntry(), node.target.getLocation()))
 		u.updateSummary(func(summary *Summary) { summary.DirectoryCount++ })
 	}
 }
 
 func (u *replicaUpdate) replicateFile(ctx context.Context, file *replicaFile) {
-	source := file.names[0].source
+	source := file.names[0].source.getEntry()
 	// linked is a target that has the file, once there is one.
 	var linked Location
 	switch {
 	case !isReplicable(source.info):
 		return
 	case file.isRenamed():
-		linked = file.staged
+		linked = file.staged.getLocation()
 		defer func() { u.recordError(ctx, linked.FileSystem.Unlink(ctx, linked.Path)) }()
 	case file.existing != nil:
-		linked = file.existing.target.Location
+		linked = file.existing.target.getLocation()
 	}
 	if file.existing != nil && file.existing.needsAttributes() {
 		u.recordAttributeError(ctx, u.replaceAttributes(ctx, source, linked))
@@ -198,23 +210,23 @@ func (u *replicaUpdate) replicateFile(ctx context.Context, file *replicaFile) {
 		}
 		var err error
 		if linked.FileSystem != nil {
-			err = u.linkFile(ctx, name.source, linked, name.target)
+			err = u.linkFile(ctx, name.source.getEntry(), linked, name.target.getEntry())
 			// As in cp, the link is reported as missing, but the name gets its content.
 			if !errors.Is(err, syscall.EXDEV) && !errors.Is(err, syscall.EMLINK) {
 				u.recordTargetError(ctx, name, err)
 				continue
 			}
-			if u.recordTargetError(ctx, name, fmt.Errorf("copy %s as a separate file: %w", name.source.Path, err)); name.hasContent && !name.needsAttributes() {
+			if u.recordTargetError(ctx, name, fmt.Errorf("copy %s as a separate file: %w", name.source.getLocation().Path, err)); name.hasContent && !name.needsAttributes() {
 				continue
 			}
 		}
 		if source.info.Mode().IsRegular() {
-			err = u.copyVerified(ctx, name.source, name.target)
+			err = u.copyVerified(ctx, name.source.getEntry(), name.target.getEntry())
 		} else {
-			err = u.copyFile(ctx, name.source, entry{Location: name.target.Location})
+			err = u.copyFile(ctx, name.source.getEntry(), entry{Location: name.target.getLocation()})
 		}
 		if u.recordTargetError(ctx, name, err); err == nil && linked.FileSystem == nil {
-			linked = name.target.Location
+			linked = name.target.getLocation()
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -41,7 +40,7 @@ func (p *ReplicaPlan) isKnownCurrent(node *replicaNode) bool {
 
 // looksCurrent reports whether only its ctime can show that the target differs from the source.
 func (n *replicaNode) looksCurrent() bool {
-	source, target := n.source, n.target
+	source, target := n.source.getStatus(), n.target.getStatus()
 	return source.info != nil && target.info != nil && n.change == nil &&
 		source.info.Mode() == target.info.Mode() && hasSizeAndTimeOf(target, source) && hasReplicatedOwnerOf(target, source)
 }
@@ -76,7 +75,7 @@ func (p *ReplicaPlan) inspectTarget(ctx context.Context, node *replicaNode) (err
 		return nil
 	case len(p.States) == 0 && node.parent != nil && !node.isLostAndFound():
 		node.isForeign = true
-	case !p.IsComplete && node.source.info == nil && node.change == nil && strings.HasPrefix(path.Base(node.path), temporaryPrefix):
+	case !p.IsComplete && node.source.info == nil && node.change == nil && strings.HasPrefix(node.name, temporaryPrefix):
 	case node.source.isDirectory() && node.target.isDirectory():
 		node.hasContent, node.needsUpdate = true, true
 	default:
@@ -85,13 +84,18 @@ func (p *ReplicaPlan) inspectTarget(ctx context.Context, node *replicaNode) (err
 	if err != nil || !node.hasContent {
 		return err
 	}
-	expectedXattrs, sourceErr := readCopiedXattrs(ctx, node.source)
-	actualXattrs, targetErr := readCopiedXattrs(ctx, node.target)
 	// hasSizeAndTimeOf cannot tell a truncated mtime from a former one that ends in zeros.
 	hasFormerTime := node.change != nil && !node.target.isDirectory() && !node.target.info.ModTime().Equal(node.source.info.ModTime())
-	node.hasMetadata = !hasFormerTime && cmp.Or(sourceErr, targetErr) == nil && maps.EqualFunc(expectedXattrs, actualXattrs, bytes.Equal) &&
-		hasReplicatedOwnerOf(node.target, node.source) && hasPermissionsOf(node.target, node.source)
+	node.hasMetadata = !hasFormerTime && hasMetadataOf(ctx, node.target.getEntry(), node.source.getEntry())
 	return nil
+}
+
+// hasMetadataOf compares the owner, the mode, the ACLs and the xattrs. It is false after an error.
+func hasMetadataOf(ctx context.Context, target, source entry) bool {
+	expectedXattrs, sourceErr := readCopiedXattrs(ctx, source)
+	actualXattrs, targetErr := readCopiedXattrs(ctx, target)
+	return cmp.Or(sourceErr, targetErr) == nil && maps.EqualFunc(expectedXattrs, actualXattrs, bytes.Equal) &&
+		hasReplicatedOwnerOf(target, source) && hasPermissionsOf(target, source)
 }
 
 // identifyContent finds out whether a target has the content of the source, or that of a state. It reads
@@ -103,24 +107,24 @@ func (p *ReplicaPlan) identifyContent(ctx context.Context, node *replicaNode) er
 	}
 	var versions []outdatedVersion
 	// An earlier update may have given the target the content of the source, with this mtime.
-	hasCurrentTime := hasSizeAndTimeOf(node.target, node.source)
+	hasCurrentTime := hasSizeAndTimeOf(node.target.getStatus(), node.source.getStatus())
 	for index, state := range slices.Backward(p.States) {
 		if node.change == nil {
 			break
 		}
-		earlier, err := statInState(ctx, state, node.path)
+		earlier, err := statInState(ctx, state, node.source.path.String())
 		switch {
 		case err != nil:
 			return err
-		case !hasTypeAndSizeOf(node.target, earlier):
+		case !hasTypeAndSizeOf(node.target.getStatus(), earlier):
 		case slices.Contains(node.change.OutdatedStates, index):
 			versions = append(versions, outdatedVersion{earlier, index})
 		default:
-			hasCurrentTime = hasCurrentTime || hasSizeAndTimeOf(node.target, earlier)
+			hasCurrentTime = hasCurrentTime || hasSizeAndTimeOf(node.target.getStatus(), earlier)
 		}
 	}
 	for _, version := range versions {
-		if hasSizeAndTimeOf(node.target, version.entry) {
+		if hasSizeAndTimeOf(node.target.getStatus(), version.entry) {
 			node.possibleStates = append(node.possibleStates, version.stateIndex)
 		}
 	}
@@ -134,12 +138,12 @@ func (p *ReplicaPlan) identifyContent(ctx context.Context, node *replicaNode) er
 		return nil
 	}
 	var err error
-	if node.hasContent, err = p.hasContentOf(ctx, node.target, node.source); err != nil || node.hasContent {
+	if node.hasContent, err = p.hasContentOf(ctx, node.target.getEntry(), node.source.getEntry()); err != nil || node.hasContent {
 		return err
 	}
 	for _, version := range versions {
 		node.possibleStates = []int{version.stateIndex}
-		if node.isOutdated, err = p.hasContentOf(ctx, node.target, version.entry); err != nil || node.isOutdated {
+		if node.isOutdated, err = p.hasContentOf(ctx, node.target.getEntry(), version.entry); err != nil || node.isOutdated {
 			return err
 		}
 	}

@@ -8,7 +8,9 @@ type replicaFile struct {
 	// existing has a target with the content of the file, or is nil.
 	existing *replicaNode
 	// staged is a temporary link to that target, if existing is a former name of the file.
-	staged Location
+	staged replicaEntry
+	// isSuspect means that existing has got another ctime between the plan and its update.
+	isSuspect bool
 }
 
 func (f *replicaFile) isRenamed() bool { return f.existing != nil && f.existing.isOutdated }
@@ -19,19 +21,19 @@ func (f *replicaFile) isLinked(name *replicaNode) bool {
 }
 
 func (n *replicaNode) needsAttributes() bool {
-	return !n.hasMetadata || !hasSizeAndTimeOf(n.target, n.source)
+	return !n.hasMetadata || !hasSizeAndTimeOf(n.target.getStatus(), n.source.getStatus())
 }
 
 // groupFiles gives each file of the source its own file in the destination, and lets a renamed or linked one keep the data that is there.
 func (p *ReplicaPlan) groupFiles() {
 	fileByInode, nameCountByInode := map[inodeKey]*replicaFile{}, map[inodeKey]uint64{}
-	outdatedByPath := map[string]*replicaNode{}
+	outdatedByPath := map[PathDigest]*replicaNode{}
 	for _, node := range p.listNodes() {
 		if node.target.info != nil && !node.target.isDirectory() {
 			nameCountByInode[node.target.getInodeKey()]++
 		}
 		if node.isOutdated && node.target.info.Mode().IsRegular() {
-			outdatedByPath[node.path] = node
+			outdatedByPath[node.digest] = node
 		}
 		if node.err != nil || node.source.info == nil || node.source.isDirectory() {
 			continue

@@ -2,12 +2,16 @@ package transfer
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/linkedpath"
 )
 
 // Replica describes the update of a directory tree from some snapshots of another tree to a newer one.
@@ -22,7 +26,7 @@ type Replica struct {
 	// VerifiedTime is a ctime of Destination, in nanoseconds. An update has checked or written each file with an earlier one. It is 0 if unknown.
 	VerifiedTime int64
 	// ChangeByPath has the paths at which Source differs from a state.
-	ChangeByPath map[string]*ReplicaChange
+	ChangeByPath map[PathDigest]*ReplicaChange
 	// ReportComparison is called concurrently for each chunk that is compared.
 	ReportComparison func(byteCount int)
 	// ReportForeignFile is called serially for each foreign file.
@@ -38,7 +42,7 @@ type ReplicaChange struct {
 	// OutdatedStates has the indexes of the states that lack the file's content at this path.
 	OutdatedStates []int
 	// EqualStatesByPath has the indexes of the states that have that content at other paths.
-	EqualStatesByPath map[string][]int
+	EqualStatesByPath map[PathDigest][]int
 }
 
 // ErrReplicaChanged means that a destination has a foreign file.
@@ -49,12 +53,13 @@ const lostAndFoundName = "lost+found"
 
 // replicaNode is a directory, or another path that is not known to be current.
 type replicaNode struct {
-	path     string
+	name     string
+	digest   PathDigest
 	parent   *replicaNode
 	children []*replicaNode
 	change   *ReplicaChange
 	// The info of source and target is nil for an absent file. That of target is from before the update.
-	source, target entry
+	source, target replicaEntry
 	targetVerdict
 	// needsUpdate means that the entries or the attributes of this directory change.
 	needsUpdate bool
@@ -68,26 +73,33 @@ type replicaNode struct {
 type ReplicaPlan struct {
 	Replica
 	// levels has the nodes by their depth.
-	levels [][]*replicaNode
-	files  []*replicaFile
+	levels           [][]*replicaNode
+	files            []*replicaFile
+	hasUncheckedFile atomic.Bool
 }
 
 // PlanReplica compares the whole destination with the source, and changes nothing. It returns ErrReplicaChanged for a foreign file.
 func PlanReplica(ctx context.Context, replica Replica) (_ *ReplicaPlan, err error) {
 	p := &ReplicaPlan{Replica: replica}
-	root := &replicaNode{change: replica.ChangeByPath[""], needsUpdate: true}
-	if root.source, err = statEntry(ctx, replica.Source, false); err != nil {
+	source, err := statEntry(ctx, replica.Source, false)
+	if err != nil {
 		return nil, err
 	}
-	if root.target, err = statEntry(ctx, replica.Destination, false); err != nil {
+	target, err := statEntry(ctx, replica.Destination, false)
+	if err != nil {
 		return nil, err
-	} else if !root.target.isDirectory() {
-		return nil, fmt.Errorf("the destination %s is not a directory", root.target.Path)
+	} else if !target.isDirectory() {
+		return nil, fmt.Errorf("the destination %s is not a directory", target.Path)
+	}
+	rootPath, rootDigest := linkedpath.New(""), ComputePathDigest(nil)
+	root := &replicaNode{
+		digest: rootDigest, change: replica.ChangeByPath[rootDigest], needsUpdate: true,
+		source: replicaEntry{&p.Source, rootPath, source.info}, target: replicaEntry{&p.Destination, rootPath, target.info},
 	}
 	for level := []*replicaNode{root}; len(level) > 0; {
 		if err := applyInParallel(ctx, level, func(node *replicaNode) {
 			if node.err = p.inspectNode(ctx, node); node.err != nil && node.target.info != nil {
-				node.readableStates = p.listReadableStates(ctx, node.path)
+				node.readableStates = p.listReadableStates(ctx, node.source.path.String())
 			}
 		}); err != nil {
 			return nil, err
@@ -105,7 +117,7 @@ func PlanReplica(ctx context.Context, replica Replica) (_ *ReplicaPlan, err erro
 	for _, node := range p.listNodes() {
 		if node.isForeign {
 			err = ErrReplicaChanged
-			p.ReportForeignFile(fmt.Errorf("%s is not the file that it wrote", node.target.Path))
+			p.ReportForeignFile(fmt.Errorf("%s is not the file that it wrote", node.target.getLocation().Path))
 		} else if node.err == nil && (node.isTargetObsolete() || node.source.isDirectory() && !node.target.isDirectory()) {
 			node.needsUpdate, node.parent.needsUpdate = true, true
 		}
@@ -152,10 +164,11 @@ func (n *replicaNode) isTargetObsolete() bool {
 func (p *ReplicaPlan) inspectNode(ctx context.Context, node *replicaNode) (err error) {
 	// Otherwise a listing that the deletion of its snapshot has shortened would empty the destination.
 	if node.source.info == nil && node.change != nil && node.change.Exists {
-		return fmt.Errorf("%s: %w", node.source.Path, fs.ErrNotExist)
+		return fmt.Errorf("%s: %w", node.source.getLocation().Path, fs.ErrNotExist)
 	}
-	if node.source.info != nil && hasProvisionalAttributes(node.source) {
-		if node.source, err = statEntry(ctx, node.source.Location, false); err != nil {
+	if node.source.info != nil && hasProvisionalAttributes(node.source.getStatus()) {
+		source, err := statEntry(ctx, node.source.getLocation(), false)
+		if node.source.info = source.info; err != nil {
 			return err
 		}
 	}
@@ -173,7 +186,7 @@ func (p *ReplicaPlan) inspectNode(ctx context.Context, node *replicaNode) (err e
 // listChildren omits the files that are known to be current.
 func (p *ReplicaPlan) listChildren(ctx context.Context, node *replicaNode) error {
 	infosByName := map[string][2]fs.FileInfo{}
-	for index, directory := range [...]entry{node.source, node.target} {
+	for index, directory := range [...]entry{node.source.getEntry(), node.target.getEntry()} {
 		if !directory.isDirectory() {
 			continue
 		}
@@ -186,12 +199,12 @@ func (p *ReplicaPlan) listChildren(ctx context.Context, node *replicaNode) error
 			infosByName[info.Name()] = infos
 		}
 	}
+	pathPrefix := node.source.path.String() + "/"
 	for name, infos := range infosByName {
-		childPath := node.path + "/" + name
+		childPath, digest := node.source.path.Join(name), ComputePathDigest([]byte(pathPrefix+name))
 		child := &replicaNode{
-			path: childPath, parent: node, change: p.ChangeByPath[childPath],
-			source: entry{Location: p.Source.appendPath(childPath), info: infos[0]},
-			target: entry{Location: p.Destination.appendPath(childPath), info: infos[1]},
+			name: name, digest: digest, parent: node, change: p.ChangeByPath[digest],
+			source: node.source.joinChild(childPath, infos[0]), target: node.target.joinChild(childPath, infos[1]),
 		}
 		isIgnored := child.isLostAndFound() && child.source.info == nil && child.change == nil
 		if !isIgnored && (!p.isKnownCurrent(child) || child.source.isDirectory() || child.source.getIdentity().LinkCount > 1 || child.target.getIdentity().LinkCount > 1) {
@@ -202,22 +215,33 @@ func (p *ReplicaPlan) listChildren(ctx context.Context, node *replicaNode) error
 }
 
 func (n *replicaNode) isLostAndFound() bool {
-	if !n.target.isDirectory() || n.path != n.parent.path+"/"+lostAndFoundName {
+	if !n.target.isDirectory() || n.name != lostAndFoundName {
 		return false
 	}
 	grandparent := n.parent.parent
 	return grandparent == nil || grandparent.target.getIdentity().Device != n.target.getIdentity().Device
 }
 
+// HashSkippedPaths identifies the set of paths that the update leaves unchanged because their comparison has failed. It is 0 for the empty set.
+func (p *ReplicaPlan) HashSkippedPaths() (hash uint64) {
+	for _, node := range p.listNodes() {
+		if node.err != nil {
+			hash += binary.BigEndian.Uint64(node.digest[:])
+		}
+	}
+	return hash
+}
+
 // ListNeededStates returns for each state whether a later plan would need it, besides the source, if this update failed.
-func (p *ReplicaPlan) ListNeededStates() []bool {
-	isNeeded := make([]bool, len(p.States))
+// skippedPathHashes has the HashSkippedPaths of each state's update, or 0.
+func (p *ReplicaPlan) ListNeededStates(skippedPathHashes []uint64) []bool {
+	isNeeded, skippedPathHash := make([]bool, len(p.States)), p.HashSkippedPaths()
 	for _, node := range p.listNodes() {
 		switch {
 		case node.target.info == nil:
 		case node.err != nil:
 			for _, index := range node.readableStates {
-				isNeeded[index] = true
+				isNeeded[index] = isNeeded[index] || skippedPathHashes[index] != skippedPathHash
 			}
 		case node.isOutdated:
 			isNeeded[node.possibleStates[0]], isNeeded[slices.Min(node.possibleStates)] = true, true

@@ -18,8 +18,10 @@ func getTemporaryStem(target Location) string {
 	return fmt.Sprintf("%s%016x", temporaryPrefix, xxh3.HashString(path.Base(target.Path)))
 }
 
+func makeTemporaryName(target Location) string { return getTemporaryStem(target) + "." + rand.Text() }
+
 func makeTemporaryLocation(target Location) Location {
-	return target.getParent().join(getTemporaryStem(target) + "." + rand.Text())
+	return target.getParent().join(makeTemporaryName(target))
 }
 
 // temporaryTable holds the names of one directory's temporary files, by their stems.
