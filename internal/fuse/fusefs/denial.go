@@ -46,7 +46,7 @@ func (fs *fileSystem) reportKernelDenial(ctx context.Context, header *fuse.InHea
 	if directory := fs.nodes.get(header.NodeId); file == nil && directory != nil {
 		isAudited = directory.isAudited.Load()
 	}
-	if !isAudited || header.Uid == 0 || fs.pathCalls.IsChild(header.Pid) {
+	if !isAudited || overridesPermissions(header) || fs.pathCalls.IsChild(header.Pid) {
 		return
 	}
 	parent, err := fs.client.GetAttributes(ctx, fs.getHandle(header.NodeId))
@@ -55,7 +55,7 @@ func (fs *fileSystem) reportKernelDenial(ctx context.Context, header *fuse.InHea
 	}
 	traced, cached := readSystemCall(header.Pid), fs.credentials.getContext(header.Caller)
 	call := traced.decodePathCall()
-	if call.paths == nil || cached.hasHiddenGroups || cached.capabilities != nil {
+	if call.paths == nil || header.Uid == 0 || traced.is32Bit || cached.hasHiddenGroups || cached.capabilities != nil {
 		fs.reportAuditGap(ctx, header, denial{parent.Handle, name, auditlog.Gap, syscall.EACCES})
 		return
 	}
@@ -73,6 +73,14 @@ func (fs *fileSystem) reportKernelDenial(ctx context.Context, header *fuse.InHea
 	}
 }
 
+// overridesPermissions reports whether the caller is root, and is not known to lack a capability with which the kernel permits every call.
+func overridesPermissions(header *fuse.InHeader) bool {
+	const required = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.CAP_FOWNER
+	var sets [2]unix.CapUserData
+	return header.Uid == 0 &&
+		(unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(header.Pid)}, &sets[0]) != nil || sets[0].Effective&required == required)
+}
+
 func (c *callerContext) toACLCaller() acl.Caller {
 	return acl.Caller{UID: c.UID, GID: c.GID, Groups: c.Groups}
 }
@@ -80,11 +88,11 @@ func (c *callerContext) toACLCaller() acl.Caller {
 // reportUnwalkedDirectory follows the GETATTR with which the kernel checks the permissions of a directory. No LOOKUP
 // precedes it for the root of a mount, a working directory or a descriptor, and the request does not tell a check from a stat.
 func (fs *fileSystem) reportUnwalkedDirectory(ctx context.Context, header *fuse.InHeader, directory *fsclient.Attributes) {
-	if !fsclient.IsAudited(directory) || header.Uid == 0 || fs.pathCalls.IsChild(header.Pid) {
+	if !fsclient.IsAudited(directory) || overridesPermissions(header) || fs.pathCalls.IsChild(header.Pid) {
 		return
 	}
 	check := entryCheck{caller: fs.credentials.getContext(header.Caller).toACLCaller()}
-	if !check.isPermitted(directory, acl.Read|acl.Execute) && fs.threadWalks.updateWalk(header.Pid, func(*threadWalk) {}).latest.nodeID != header.NodeId {
+	if (header.Uid == 0 || !check.isPermitted(directory, acl.Read|acl.Execute)) && fs.threadWalks.updateWalk(header.Pid, func(*threadWalk) {}).latest.nodeID != header.NodeId {
 		fs.reportAuditGap(ctx, header, denial{directory.Handle, "", auditlog.Gap, syscall.EACCES})
 	}
 }

@@ -37,6 +37,8 @@ type systemCall struct {
 	// number is -1 if the call is unknown.
 	number    int
 	arguments [6]uint64
+	// is32Bit means that the stack is below 4 GiB, so number may be from the table of 32-bit programs.
+	is32Bit bool
 }
 
 // readSystemCall returns the system call that sent a thread's request. That needs the right to trace the thread.
@@ -59,6 +61,7 @@ func readSystemCall(threadID uint32) systemCall {
 	if stackPointer == 0 {
 		return systemCall{threadID: threadID, number: unix.SYS_IO_URING_ENTER}
 	}
+	call.is32Bit = stackPointer>>32 == 0
 	return call
 }
 

@@ -15,7 +15,7 @@ import (
 // WriteBackup implements admin.Backend.
 func (b *Backend) WriteBackup(ctx context.Context, output io.Writer) error {
 	// The backup of an old or empty disk would replace a good one.
-	if !b.Registry.IsConfirmed() || len(b.Registry.ListViews()) == 0 {
+	if !b.isMetadataConfirmed() {
 		return admin.ErrUnconfirmed
 	}
 	if err := b.finishCall(ctx, nil); err != nil {
@@ -23,6 +23,10 @@ func (b *Backend) WriteBackup(ctx context.Context, output io.Writer) error {
 	}
 	_, err := b.Store.Backup(ctx, output)
 	return err
+}
+
+func (b *Backend) isMetadataConfirmed() bool {
+	return b.Registry.IsConfirmed() && len(b.Registry.ListViews()) > 0
 }
 
 // selectOrphans returns those of objects that are orphans.

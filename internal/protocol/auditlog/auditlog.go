@@ -114,7 +114,7 @@ func (e *Entry) CodeXDR(c *xdr.Codec) {
 	codeField(c, &e.NewPath)
 }
 
-// CodeOtherPaths codes the fields that only the entries of clients have.
+// CodeOtherPaths codes the fields that most entries lack.
 func (e *Entry) CodeOtherPaths(c *xdr.Codec) {
 	xdr.SliceFunc(c, &e.OtherPaths, MaxOtherPathCount, codeField[[]byte])
 	xdr.Bool(c, &e.HasUnlistedPaths)
