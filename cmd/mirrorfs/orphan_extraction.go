@@ -21,20 +21,46 @@ const (
 	extractionChunkSize = 1 << 20
 	// extractionTimeout limits the read of one chunk.
 	extractionTimeout = 30 * time.Second
-	damagedSuffix     = ".damaged"
+	// maxHandleRenewalCount allows for a series of export changes. A deleted object stays stale.
+	maxHandleRenewalCount = 4
+	damagedSuffix         = ".damaged"
 )
+
+// orphanPage has the orphans of one call of ListOrphans.
+type orphanPage struct {
+	operator *admin.Client
+	pool     *mirrorio.Pool
+	store    object.StoreID
+	orphans  []admin.Orphan
+}
+
+// renewHandles replaces the handles from that of first on. They expire with time, with a restart of their server and with an export change.
+func (p *orphanPage) renewHandles(ctx context.Context, first object.ID) error {
+	// The listing starts after this ID, which no object need have.
+	previous := object.ID{File: first.File, Serial: first.Serial - 1}
+	if first.Serial == 0 {
+		previous.File--
+	}
+	page, err := p.operator.ListOrphans(ctx, p.store, previous)
+	for _, renewed := range page.Orphans {
+		if index := slices.IndexFunc(p.orphans, func(orphan admin.Orphan) bool { return orphan.Object == renewed.Object }); index >= 0 {
+			p.orphans[index].MirrorHandle = renewed.MirrorHandle
+		}
+	}
+	return err
+}
 
 // orphanReader reads one orphan object.
 type orphanReader struct {
-	pool   *mirrorio.Pool
-	orphan admin.Orphan
+	*orphanPage
+	orphan *admin.Orphan
 	// damagedRanges has the bytes that readIntactBlocks has replaced with zeros.
 	damagedRanges []object.Range
 }
 
 // extractOrphan copies orphan into directory. For a damaged one, it uses another name, prints the missing ranges and fails.
-func extractOrphan(ctx context.Context, pool *mirrorio.Pool, orphan admin.Orphan, directory string) error {
-	reader, path := orphanReader{pool: pool, orphan: orphan}, filepath.Join(directory, orphan.Object.String())
+func extractOrphan(ctx context.Context, page *orphanPage, orphan *admin.Orphan, directory string) error {
+	reader, path := orphanReader{orphanPage: page, orphan: orphan}, filepath.Join(directory, orphan.Object.String())
 	err := reader.writeFile(ctx, path, reader.readChunk)
 	if !errors.Is(err, nfs3.ErrIO) {
 		return err
@@ -83,6 +109,16 @@ func (r *orphanReader) getMirror() mirrorio.Mirror {
 }
 
 func (r *orphanReader) readChunk(ctx context.Context, offset uint64, chunk []byte) error {
+	err := r.readWithCurrentHandle(ctx, offset, chunk)
+	for count := 0; count < maxHandleRenewalCount && errors.Is(err, nfs3.ErrStale); count++ {
+		if err = r.renewHandles(ctx, r.orphan.Object); err == nil {
+			err = r.readWithCurrentHandle(ctx, offset, chunk)
+		}
+	}
+	return err
+}
+
+func (r *orphanReader) readWithCurrentHandle(ctx context.Context, offset uint64, chunk []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, extractionTimeout)
 	defer cancel()
 	count, err := r.pool.ReadMirror(ctx, r.getMirror(), offset, chunk)

@@ -116,9 +116,11 @@ func newExtractOrphansCommand(global *globalFlags) *cobra.Command {
 			pool.SetTLSPolicy(mirrorio.TLSPolicy{GetConfig: hostcert.NewAuthority(key).GetClientConfig})
 			defer pool.Close()
 			failureCount := 0
-			count, offlineCount, err := visitOrphans(ctx, operator, arguments[1:], func(_ object.StoreID, page []admin.Orphan) error {
-				for _, orphan := range page {
-					if err := extractOrphan(ctx, pool, orphan, directory); ctx.Err() != nil {
+			count, offlineCount, err := visitOrphans(ctx, operator, arguments[1:], func(store object.StoreID, orphans []admin.Orphan) error {
+				page := &orphanPage{operator: operator, pool: pool, store: store, orphans: orphans}
+				for index := range orphans {
+					orphan := &orphans[index]
+					if err := extractOrphan(ctx, page, orphan, directory); ctx.Err() != nil {
 						return context.Cause(ctx)
 					} else if err != nil {
 						printError(fmt.Errorf("object %s on %s: %w", orphan.Object, orphan.ServerName, err))
