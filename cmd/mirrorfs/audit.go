@@ -9,13 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os/user"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/usergroups"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/auditlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -128,15 +128,14 @@ func (f *auditFilter) buildQuery(isSet func(flag string) bool) (query auditlog.Q
 }
 
 func parseUser(text string) (*uint32, error) {
-	uid, err := strconv.ParseUint(text, 10, 32)
-	if err != nil {
-		account, lookupErr := user.Lookup(text)
-		if lookupErr != nil {
-			return nil, fmt.Errorf("--user %q, expected a user ID or a name that this host knows: %w", text, lookupErr)
-		}
-		uid, err = strconv.ParseUint(account.Uid, 10, 32)
+	if uid, err := strconv.ParseUint(text, 10, 32); err == nil {
+		return new(uint32(uid)), nil
 	}
-	return new(uint32(uid)), err
+	uid, err := usergroups.LookUpID(text)
+	if err != nil {
+		return nil, fmt.Errorf("--user %q, expected a user ID or a name that this host knows: %w", text, err)
+	}
+	return &uid, nil
 }
 
 // parseSince returns nanoseconds since the Unix epoch.

@@ -2,16 +2,15 @@ package main
 
 import (
 	"cmp"
-	"os/user"
 	"path"
 	"slices"
-	"strconv"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/treewalk"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/usergroups"
 )
 
 // diskUsageReport is the result of du.
@@ -68,11 +67,7 @@ A file with several hard links counts once. The metadata server walks the tree, 
 
 func listUserUsage(usageByUID map[uint32]admin.QuotaAmount) (users []userUsageReport) {
 	for uid, amount := range usageByUID {
-		report := userUsageReport{UID: uid, QuotaAmount: amount}
-		if account, err := user.LookupId(strconv.FormatUint(uint64(uid), 10)); err == nil {
-			report.Name = account.Username
-		}
-		users = append(users, report)
+		users = append(users, userUsageReport{UID: uid, Name: usergroups.LookUpName(uid), QuotaAmount: amount})
 	}
 	slices.SortFunc(users, func(first, second userUsageReport) int {
 		return cmp.Or(cmp.Compare(second.Bytes, first.Bytes), cmp.Compare(first.UID, second.UID))

@@ -2,9 +2,8 @@ package admin
 
 import (
 	"context"
-	"os/user"
-	"strconv"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/usergroups"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -106,10 +105,7 @@ func NewUserNamer() func(*User) {
 	nameByUID := map[uint32]string{}
 	return func(target *User) {
 		if _, found := nameByUID[target.UID]; !found {
-			nameByUID[target.UID] = ""
-			if entry, err := user.LookupId(strconv.FormatUint(uint64(target.UID), 10)); err == nil {
-				nameByUID[target.UID] = entry.Username
-			}
+			nameByUID[target.UID] = usergroups.LookUpName(target.UID)
 		}
 		target.Name = nameByUID[target.UID]
 	}

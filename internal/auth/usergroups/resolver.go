@@ -1,10 +1,8 @@
-// Package usergroups finds a user's groups in this host's user database.
+// Package usergroups finds a user's ID, name and groups in this host's user database.
 package usergroups
 
 import (
-	"context"
 	"fmt"
-	"os/exec"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,37 +20,44 @@ type Resolver struct {
 	// Lookup is LookUpGroups outside tests.
 	Lookup func(uid uint32) ([]uint32, error)
 
-	mutex       sync.Mutex
-	expiresAt   time.Time
-	resultByUID map[uint32]func() ([]uint32, error)
+	results resultCache[[]uint32]
 }
 
 // GetGroups returns the groups of uid. The caller must not modify them.
 func (r *Resolver) GetGroups(uid uint32) ([]uint32, error) {
-	r.mutex.Lock()
-	if now := time.Now(); now.After(r.expiresAt) {
-		r.expiresAt = now.Add(cacheLifetime)
-		r.resultByUID = map[uint32]func() ([]uint32, error){}
+	return r.results.getResult(uid, cacheLifetime, r.Lookup)
+}
+
+// resultCache holds the results of a lookup by user ID. It is safe for concurrent use.
+type resultCache[Value any] struct {
+	mutex       sync.Mutex
+	expiresAt   time.Time
+	resultByUID map[uint32]func() (Value, error)
+}
+
+func (c *resultCache[Value]) getResult(uid uint32, lifetime time.Duration, lookUp func(uid uint32) (Value, error)) (Value, error) {
+	c.mutex.Lock()
+	if now := time.Now(); now.After(c.expiresAt) {
+		c.expiresAt = now.Add(lifetime)
+		c.resultByUID = map[uint32]func() (Value, error){}
 	}
-	getResult := r.resultByUID[uid]
+	getResult := c.resultByUID[uid]
 	if getResult == nil {
-		getResult = sync.OnceValues(func() ([]uint32, error) { return r.Lookup(uid) })
-		r.resultByUID[uid] = getResult
+		getResult = sync.OnceValues(func() (Value, error) { return lookUp(uid) })
+		c.resultByUID[uid] = getResult
 	}
-	r.mutex.Unlock()
+	c.mutex.Unlock()
 	return getResult()
 }
 
-// LookUpGroups runs id(1), because os/user in a static binary does not consult LDAP or SSSD.
+// LookUpGroups returns the groups of uid.
 func LookUpGroups(uid uint32) ([]uint32, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
-	defer cancel()
-	output, err := exec.CommandContext(ctx, "id", "-G", strconv.FormatUint(uint64(uid), 10)).Output()
+	output, err := runIDCommand("-G", strconv.FormatUint(uint64(uid), 10))
 	if err != nil {
 		return nil, fmt.Errorf("id -G %d: %w", uid, err)
 	}
 	var groups []uint32
-	for field := range strings.FieldsSeq(string(output)) {
+	for field := range strings.FieldsSeq(output) {
 		group, err := strconv.ParseUint(field, 10, 32)
 		if err != nil {
 			return nil, fmt.Errorf("output of id -G %d: %w", uid, err)
