@@ -68,8 +68,8 @@ func (fs *fileSystem) listACLXattrs(nodeID uint64) (names []byte) {
 	return names
 }
 
-// setACLXattr removes the ACL if value is empty.
-func (fs *fileSystem) setACLXattr(interrupted <-chan struct{}, header *fuse.InHeader, name string, value []byte) fuse.Status {
+// setACLXattr removes the ACL if value is empty. setFlags is SetXAttrIn.SetXAttrFlags.
+func (fs *fileSystem) setACLXattr(interrupted <-chan struct{}, header *fuse.InHeader, name string, value []byte, setFlags uint32) fuse.Status {
 	list, err := acl.DecodeXattr(value)
 	if err != nil {
 		return fs.toStatus(err)
@@ -81,6 +81,18 @@ func (fs *fileSystem) setACLXattr(interrupted <-chan struct{}, header *fuse.InHe
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
 	n := fs.nodes.get(header.NodeId)
+	if caller := fs.credentials.getContext(header.Caller); caller.hasHiddenGroups {
+		// Only the membership in the file's group matters, which the kernel states.
+		credentials := caller.Credentials
+		if setFlags&fuse.SETXATTR_ACL_KILL_SGID == 0 {
+			current, err := fs.client.GetAttributes(ctx, n.handle)
+			if err != nil {
+				return fs.toNodeStatus(header, err)
+			}
+			credentials.Groups = []uint32{current.GID}
+		}
+		ctx = fs.client.WithCallerFlags(fsclient.WithCredentials(ctx, credentials), fs.credentials.flags)
+	}
 	attributes, err := fs.client.SetAttributes(ctx, n.handle, update)
 	if err != nil {
 		return fs.toNodeStatus(header, err)

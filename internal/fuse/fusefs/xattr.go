@@ -60,7 +60,7 @@ func (fs *fileSystem) ListXAttr(interrupted <-chan struct{}, header *fuse.InHead
 
 func (fs *fileSystem) SetXAttr(interrupted <-chan struct{}, in *fuse.SetXAttrIn, fullName string, value []byte) fuse.Status {
 	if slices.Contains(aclXattrNames, fullName) {
-		return fs.setACLXattr(interrupted, &in.InHeader, fullName, value)
+		return fs.setACLXattr(interrupted, &in.InHeader, fullName, value, in.SetXAttrFlags)
 	}
 	name, isUser := strings.CutPrefix(fullName, userPrefix)
 	if !isUser {
@@ -75,7 +75,7 @@ func (fs *fileSystem) SetXAttr(interrupted <-chan struct{}, in *fuse.SetXAttrIn,
 
 func (fs *fileSystem) RemoveXAttr(interrupted <-chan struct{}, header *fuse.InHeader, fullName string) fuse.Status {
 	if slices.Contains(aclXattrNames, fullName) {
-		return fs.setACLXattr(interrupted, header, fullName, nil)
+		return fs.setACLXattr(interrupted, header, fullName, nil, 0)
 	}
 	name, isUser := strings.CutPrefix(fullName, userPrefix)
 	if !isUser {
