@@ -37,7 +37,13 @@ func (c *compound) executeReadDir(args *nfs4.ReadDirArgs) (*nfs4.DirectoryPage, 
 	}
 	maxCount, overflowStatus := c.limitResultSize(args.MaxCount)
 	limit := maxCount/(len(xdr.Marshal(&encoded))+typicalNameBytes) + 1
-	entries, isEnd, err := c.readEntries(directory, args.Cookie, limit, &encoded.Attributes)
+	// Writes that finish just after the read of an inode leave its attributes outdated, so each file is also checked before that.
+	wasUnfinishedByFile := map[object.FileID]bool{}
+	entries, isEnd, err := c.readEntries(directory, args.Cookie, limit, &encoded.Attributes, func(entry namespace.Entry) {
+		if args.Mask.Has(nfs4.AttrHasUnfinishedWrites) && entry.Type == namespace.TypeRegular && c.layouts.HasUnfinishedWrites(entry.ID) {
+			wasUnfinishedByFile[entry.ID] = true
+		}
+	})
 	if err != nil {
 		return nil, toDirectoryError(err)
 	}
@@ -55,7 +61,7 @@ func (c *compound) executeReadDir(args *nfs4.ReadDirArgs) (*nfs4.DirectoryPage, 
 		encoded.Attributes.Mask = c.selectEntryAttributes(mask, &entries[i].Inode)
 		encoded.Cookie, encoded.Name = entries[i].Cookie, entries[i].Name
 		encoded.Attributes.HasUnfinishedWrites = mask.Has(nfs4.AttrHasUnfinishedWrites) &&
-			entries[i].Inode.Type == namespace.TypeRegular && c.layouts.HasUnfinishedWrites(entries[i].ID)
+			entries[i].Inode.Type == namespace.TypeRegular && (wasUnfinishedByFile[entries[i].ID] || c.layouts.HasUnfinishedWrites(entries[i].ID))
 		c.revealed.addFile(entries[i].ID)
 		err := c.fillFileAttributes(&encoded.Attributes, &entries[i].Inode)
 		if err == nil && !page.AddEntry(&encoded) {
@@ -83,13 +89,14 @@ func (c *compound) limitResultSize(maxCount uint32) (int, nfs4.Status) {
 
 // readEntries returns entries whose inodes hold the attributes in attributes.Mask. For a caller that
 // may read but not search the directory, it replaces attributes with an rdattr_error, if requested.
+// visit precedes the read of each inode.
 func (c *compound) readEntries(
-	directory object.FileID, cookie uint64, limit int, attributes *nfs4.Attributes,
+	directory object.FileID, cookie uint64, limit int, attributes *nfs4.Attributes, visit func(namespace.Entry),
 ) (entries []namespace.EntryWithInode, isEnd bool, err error) {
 	c.recordObservation(namespace.Location{Directory: directory, Name: namecache.ListingName})
 	defer c.sillyRenames.ExcludeRenames(c.client, namespace.Location{Directory: directory})()
 	if !attributes.Mask.Subtract(entryAttributes).IsEmpty() {
-		entries, isEnd, err = c.readDirectoryInodes(directory, cookie, limit)
+		entries, isEnd, err = c.readDirectoryInodes(directory, cookie, limit, visit)
 		if !errors.Is(err, syscall.EACCES) || !attributes.Mask.Has(nfs4.AttrReadDirError) {
 			return entries, isEnd, err
 		}

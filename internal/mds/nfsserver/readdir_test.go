@@ -3,12 +3,15 @@ package nfsserver
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -52,4 +55,32 @@ func TestReadDirWithoutSearchPermissionRevealsOnlyNames(t *testing.T) {
 	require.Equal(t, "file", page.Entries[0].Name)
 	expected := nfs4.Attributes{Mask: nfs4.NewBitmap(nfs4.AttrReadDirError), ReadDirError: nfs4.ErrAccess}
 	require.Equal(t, expected, page.Entries[0].Attributes)
+}
+
+// finishingLayouts ends the unfinished writes of a file in the first call that asks for them.
+type finishingLayouts struct {
+	Layouts
+	finishWrites func()
+}
+
+func (l finishingLayouts) HasUnfinishedWrites(object.FileID) bool {
+	l.finishWrites()
+	return false
+}
+
+func TestReadDirNeverListsAnOutdatedSizeAsFinal(t *testing.T) {
+	server := newTestServer(t)
+	file := server.createInode(namespace.RootID, "file", namespace.TypeRegular, 0o644)
+	server.Server.layouts = finishingLayouts{server.Server.layouts, sync.OnceFunc(func() {
+		_, err := server.namespace.Update(file, nil, func(inode *namespace.Inode) error {
+			inode.SetSize(8, 8)
+			return nil
+		})
+		assert.NoError(t, err)
+	})}
+	var page nfs4.ReadDirResult
+	args := nfs4.ReadDirArgs{MaxCount: 4096, Mask: nfs4.NewBitmap(nfs4.AttrSize, nfs4.AttrHasUnfinishedWrites)}
+	server.connect("client").mustCallOnFile(namespace.RootID, &args, &page)
+	listed := page.Entries[0].Attributes
+	require.True(t, listed.Size == 8 || listed.HasUnfinishedWrites, "the size %d is listed as final", listed.Size)
 }
