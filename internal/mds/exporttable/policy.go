@@ -31,12 +31,21 @@ func codePolicyVersion(version *uint64) xdr.Value {
 	return xdr.Func(func(c *xdr.Codec) { xdr.Uint64(c, version) })
 }
 
-// loadPolicyVersion gives a version to the policy of an earlier store version, unless that is empty.
+// loadPolicyVersion gives a version to the policy of an earlier store version. It precedes loadEnforcedRules, whose records that version lacks.
 func (t *Table) loadPolicyVersion() error {
 	var version uint64
 	found, err := records.GetValue(t.leader, policyVersionKey, codePolicyVersion(&version))
 	t.policyVersion.Store(version)
-	if err == nil && !found && len(t.overrideByNetwork)+len(t.certificateBySerial) > 0 {
+	if err != nil || found {
+		return err
+	}
+	// An empty policy needs a version too, because a backup can have a rule that the earlier release has removed.
+	isUpgraded := t.record != exportsRecord{}
+	err = records.ScanKeys(t.leader, records.MakeKey(records.PrefixEnforcedRule), nil, func(_, _ []byte) bool {
+		isUpgraded = false
+		return false
+	})
+	if err == nil && (isUpgraded || len(t.overrideByNetwork)+len(t.certificateBySerial) > 0) {
 		return t.commitPolicyChange(new(metastore.Batch))
 	}
 	return err
@@ -55,7 +64,7 @@ func (t *Table) commitPolicyChange(batch *metastore.Batch) error {
 	return err
 }
 
-// GetPolicyVersion returns the version of EncodePolicy, or zero if the operator has never changed a rule or a certificate.
+// GetPolicyVersion returns the version of EncodePolicy, or zero if no rule or certificate can ever have been stored.
 func (t *Table) GetPolicyVersion() uint64 { return t.policyVersion.Load() }
 
 // EncodePolicy returns the stored rules and the certificates, for RestorePolicy.

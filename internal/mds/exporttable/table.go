@@ -113,7 +113,7 @@ func Load(leader *metastore.Leader, configured export.Rules) (t *Table, changeEp
 		return nil, 0, fmt.Errorf("load the export rules: %w", err)
 	}
 	t.setRules(t.computeRules())
-	if err := errors.Join(t.loadEnforcedRules(), t.loadPolicyVersion()); err != nil {
+	if err := errors.Join(t.loadPolicyVersion(), t.loadEnforcedRules()); err != nil {
 		return nil, 0, fmt.Errorf("load the enforced export rules and the policy version: %w", err)
 	}
 	if digest := computeRulesDigest(t.rules); digest != t.record.digest {
