@@ -477,6 +477,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Go path calls failed on a name that was being replaced](replaced-name-gives-estale.md)
 - [rmdir on Linux removed a file](rmdir-removes-file.md)
 - [An upgrade denied a user with many groups on an old mount](upgrade-denies-user-with-many-groups.md)
+- [Set-group-ID bits of callers outside the mount's PID namespace](set-gid-outside-pid-namespace.md)
 
 </details>
 
@@ -605,6 +606,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A removed file filled its quota during grace](removed-file-fills-quota-in-grace.md)
 - [A revocation cost a cut-off writer its reserved quota](revocation-loses-quota-reservation.md)
 - [After a fault, a Linux host's later writes exceed the quota](synced-writer-exceeds-quota-after-fault.md)
+- [Restores and new limits exceed a quota](quota-exceeded-by-restores.md)
 
 </details>
 
@@ -668,6 +670,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [replicate reached files and trees outside its destination](replicate-leaves-destination.md)
 - [A change of the interval deleted scheduled snapshots](interval-change-deletes-scheduled-snapshots.md)
 - [Deep directories and hard links took quadratic memory](quadratic-memory-of-walks.md)
+- [A restore failed for an audited directory that could not be moved back](restore-of-immovable-audited-directory.md)
 
 ## Backup and restore
 
@@ -705,6 +708,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [An unavailable file had the size of the backup](unavailable-file-has-size-of-backup.md)
 - [An update skips an unavailable file](update-skips-unavailable-file.md)
 - [A metadata restore gave content from before its backup](restore-gives-outdated-content.md)
+- [orphans extract failed when its handles expired](extraction-fails-for-expired-handles.md)
 
 </details>
 
@@ -790,6 +794,9 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A healthy cluster under load was Degraded](load-degrades-healthy-members.md)
 - [A repeated table of the configuration was ignored](repeated-table-is-ignored.md)
 - [The dashboard and `status` misstated outages](dashboard-misstates-outages.md)
+- [verify, orphans and backup had no audit entry](audit-omits-reads-by-commands.md)
+- [cp read the holes of sparse files](copy-reads-holes.md)
+- [The packaged program refused the names of LDAP users](packaged-program-refuses-directory-user.md)
 
 </details>
 

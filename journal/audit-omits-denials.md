@@ -13,7 +13,12 @@ for a private directory that the caller has reached without a LOOKUP. The MDS wr
 program by a user who may only read it or only execute it is `unknown`, because Linux sends the same request for both.
 
 **Not possible.** An entry for each refusal of Linux NFS: after one ACCESS, it refuses further calls from its cache. The original script required one for a `setxattr` that
-sends no request, so it now accepts the user's gap, and rejects every `ok` entry of a refused call. A mount likewise gets no request for a refused `fchmod`.
+sends no request, so it accepts the user's gap there, and rejects every `ok` entry of a refused call. It also makes each call as a new user, for whom no earlier gap counts.
+A mount likewise gets no request for a refused `fchmod`: `fuse_do_setattr` calls `setattr_prepare` first (`access/audit-omits-denial-on-descriptor`, an expected failure). A bind mount
+or a security module refuses a call whose requests equal those of a permitted one. A gap for every user who opens a file would hide the real gaps.
+
+**Special callers.** Root was assumed to pass every check, and a 32-bit call was decoded by the 64-bit table. Root without its capabilities, and a caller with a stack below
+4 GiB, now get a gap (`access/audit-omits-denials-of-special-callers`). That costs root one `capget` for each lookup in an audited tree.
 
 **Tests.** `access/audit-omits-denials-at-mount-root`, `access/audit-omits-refused-path-calls` and `access/linux-denial-is-audited-as-success`.
 

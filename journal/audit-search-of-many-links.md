@@ -10,6 +10,6 @@ Only a change of the audited trees, a move of a directory that touches one, or a
 **Option not taken.** A cache by the file's change attribute and the count of all directory moves. Each new link, and each move anywhere, would repeat the search.
 
 **Tests.** `mds/audit-of-other-tree-stalls-cluster` compares the members' CPU time with and without the audited tree, which does not depend on the machine's load as the original's
-duration did. It was 525 s against 17 s before the fix, and 16 s against 16 s after it. The original's reads then took 0.26 s. `TestCachedAuditSearchFollowsLinksMovesAndRoots` compares the cache with a model through 5,000 changes.
+duration did. It was 525 s against 17 s before the fix, and 16 s against 16 s after it. The limit is 30 s more, within the 40 s that the original's 5 s gave 8 threads. The original's reads then took 0.26 s. `TestCachedAuditSearchFollowsLinksMovesAndRoots` compares the cache with a model through 5,000 changes.
 
 **Cost.** Up to 65,536 cached results. A new name of a file with many links walks its directory's ancestors once more; not measured.

@@ -25,7 +25,7 @@ mtime](superseded-commit-clears-set-id.md) that had been set after those writes.
 cleared the bits. It now clears them itself.
 
 **What remains.** A write that had not reached every mirror is sent again after the change, and rightly counts as later. A `chmod` that repeats a
-bit which is already set raises no epoch. Clients of the third release name no epoch in a late commit, and behave as before.
+bit which is already set raises no epoch, and must not: `chmod g-w` sends the same request, with the bit from its `stat`, and would keep the bit on content that another user has written. Clients of the third release name no epoch in a late commit, and behave as before.
 
 **Tests.** `mds/superseded-commit-clears-set-id` and `mds/commit-after-lease-undoes-attributes` were expected failures.
 `TestLateCommitUndoesOnlyAttributesThatPrecedeItsWrite` adds a revocation before the first commit, and the two cases that must clear the bit.

@@ -21,11 +21,12 @@ A renamed file is linked into a private directory first, and copied if that fail
 | A state for each disk | Disks could rotate, but a retired disk would retain its snapshot for ever. |
 | Recording the ctime only at the end of a run | A first copy that is stopped each morning would spend each night on reading the previous night's files. A run records it every 10 s. |
 
-**Remaining.** A change that is made during a run, and keeps the size, mtime, mode and owner, is taken for the run's own. A disk that returns with an outdated file is refused
+**Remaining.** A disk that returns with an outdated file is refused
 until that file is removed, because no snapshot has its content any longer.
 
 **Regressions, found by the independent test of this fix.** An unreadable directory kept every state, so each failed run left a snapshot again; a state in which
-the path is unreadable too now goes (`operator/unreadable-directory-accumulates-replica-snapshots`). An I/O error during the comparison still keeps them all. A new mtime within the
+the path is unreadable too now goes (`operator/unreadable-directory-accumulates-replica-snapshots`). An I/O error during the comparison kept them all too. A state's name now has a hash of the paths that its run skipped,
+and a run that skips the same ones does not need it for them (`operator/failed-comparisons-accumulate-replica-snapshots`). A new mtime within the
 former one's whole second was taken for the destination's rounding (`operator/replicate-keeps-whole-second-mtime`).
 
 The same test showed that a renamed file was deleted and sent again after a killed run, as in the fourth release, which loses it if the source has lost it
@@ -41,3 +42,15 @@ No test had lasted that long. A second snapshot now carries the checkpoint (`ope
 `replicate-fills-replaced-disk-with-changes-only`, `replicate-misses-removed-directory-after-interruption`, `resumed-replicate-skips-replaced-hard-link`, `replicate-misses-changed-permissions`,
 `replicate-rejects-its-own-file-with-early-mtime`, `interrupted-replicate-never-resumes-after-symlink`, `new-backup-disk-stops-replication`, `replicate-fails-for-move-between-quotas`,
 `failed-replicate-runs-accumulate-snapshots` and `replicate-resends-renamed-file`.
+
+## Changes during a run
+
+The root's final ctime vouched for every earlier ctime, also that of a foreign change during the run. A run now ends with a second listing of the destination. It compares each
+file whose ctime is neither from before the run nor one that it has seen or caused, fails for a difference, and deletes its checkpoint. `operator/replicate-misses-change-during-run` shows it.
+
+Vouching only for the time before the run would need no listing, but would read every copied file again in the next run.
+
+A checkpoint still vouches without that listing, so a kill hides such a change (`operator/killed-replicate-misses-change-during-run`, an expected failure). A listing every 10 s would
+dominate a large run, and without checkpoints a first copy that is stopped each morning never ends. No ctime tells a change between the run's own call and its `stat` from that call.
+
+The cost is that listing and a `stat` of each written file; not measured.

@@ -13,6 +13,7 @@
 **A failed attempt** kept that open for the next `exec`, which then needed no request, and ended it by a push. A paused host then blocked the writers of a program that had exited,
 and three hosts that kept starting a script made 11 of 15 opens fail. Each `exec` now costs a durable OPEN and a CLOSE.
 
-A dead host excludes writers until its lease ends. A plain open is not durable, so an `exec` between a restart and a writer's reclaim is not refused.
+A dead host excludes writers until its lease ends. A plain open is not durable, so an `exec` between a restart and a writer's reclaim is not refused (`access/exec-before-reclaim-misses-writer`, an
+expected failure). Only a wait of every `exec` for every client's grace, or a commit for each open, could refuse it.
 
 **Tests.** `user/running-program-is-overwritten` and `client/running-program-excludes-writers`.

@@ -18,7 +18,7 @@ job's tree. Without the order of creation, `echo >a; echo >b; rm a` looks exactl
 
 **Limit.** The signs are evidence, not proof. A journal with an unrelated name returns if its database was deleted within 3 s of the
 commit and not written in between. No rule can tell that from an `rm -r` during the transaction, after which the journal must return:
-the server receives the same requests. A wrongly held file is always listed.
+the server receives the same requests (`user/trash-restores-journal-of-deleted-database`, an expected failure). A wrongly held file is always listed.
 
 **Cost.** One listing of each directory that receives files, which is held in memory.
 

@@ -9,6 +9,6 @@
 **Failed attempt.** [Keeping those attributes out of the cache](listed-unavailable-file-has-size-of-backup.md) does not change the listing itself.
 
 **Fix.** A private attribute marks the entries of files with unfinished writes, and the copy repeats their lookup, which waits. A lookup of every skipped
-file would have cost a round trip for each. The mark is computed just after the entry is read, so an adoption between those two steps is still missed.
+file would have cost a round trip for each. The mark was computed only after the entry was read, which missed an adoption between those two steps. It is now computed before that too.
 
-**Test.** `operator/update-skips-unavailable-file`.
+**Tests.** `operator/update-skips-unavailable-file`. `TestReadDirNeverListsAnOutdatedSizeAsFinal` holds that race open, which nothing can do from outside the process.

@@ -26,6 +26,8 @@ func TestLateCommitUndoesOnlyAttributesThatPrecedeItsWrite(t *testing.T) {
 		"write before the change":      {initialMode: plainMode, newMode: setIDMode, expectedMode: setIDMode},
 		"restart before the commit":    {initialMode: plainMode, newMode: setIDMode, expectedMode: setIDMode, restartsMDS: true},
 		"write lands after the change": {initialMode: plainMode, newMode: setIDMode, expectedMode: plainMode, isWriteBlocked: true},
+		// A known issue: the request equals that of a chmod which only copies the bit from an earlier stat.
+		"chmod repeats the bit":        {initialMode: setIDMode, newMode: setIDMode, expectedMode: plainMode},
 		"bit was set before the write": {initialMode: setIDMode, expectedMode: plainMode},
 	} {
 		t.Run(name, func(t *testing.T) {
