@@ -71,7 +71,7 @@ func (l finishingLayouts) HasUnfinishedWrites(object.FileID) bool {
 func TestReadDirNeverListsAnOutdatedSizeAsFinal(t *testing.T) {
 	server := newTestServer(t)
 	file := server.createInode(namespace.RootID, "file", namespace.TypeRegular, 0o644)
-	server.Server.layouts = finishingLayouts{server.Server.layouts, sync.OnceFunc(func() {
+	server.layouts = finishingLayouts{server.layouts, sync.OnceFunc(func() {
 		_, err := server.namespace.Update(file, nil, func(inode *namespace.Inode) error {
 			inode.SetSize(8, 8)
 			return nil
