@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	// ErrMembersChanged stops a store that must be opened again, because the number of members or votes has changed.
+	// ErrMembersChanged stops a store that must be opened again, because the number of members or votes has changed, or their lineage.
 	ErrMembersChanged = errors.New("the members have changed")
 	// ErrRemoved stops the store of a member that the operator has removed.
 	ErrRemoved = errors.New("this member has been removed from the cluster; empty its directory before it is added again")

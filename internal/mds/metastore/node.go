@@ -229,6 +229,7 @@ func (n *node) handleTick() {
 	n.tickLeaderProbe()
 	n.tickSlowLeaderDetector()
 	n.pinLog()
+	n.leaveFormerLineage()
 	n.logAgeTicks++
 	if n.leaderlessTicks++; n.leaderID.getValue() != raft.None {
 		n.leaderlessTicks = 0

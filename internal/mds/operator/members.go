@@ -66,6 +66,10 @@ func (b *Backend) setMembers(ctx context.Context, current metastore.Membership, 
 	if slices.Equal(members, current.Members) {
 		return b.finishCall(ctx, nil)
 	}
+	return b.storeMembers(current, members)
+}
+
+func (b *Backend) storeMembers(current metastore.Membership, members []metastore.Member) error {
 	if !b.Registry.IsConfirmed() {
 		return fmt.Errorf("%w: the data servers have not confirmed the metadata", admin.ErrUnavailable)
 	}
@@ -150,8 +154,14 @@ func (b *Backend) RemoveMember(ctx context.Context, id uint64) error {
 	case len(members) == 1 || id == current.SoleVoterID:
 		return fmt.Errorf("%w: member %d has the only complete metadata; first add two members, and wait until they are followers", admin.ErrBadRequest, id)
 	case current.SoleVoterID == 0 && !members[index].IsVacant():
+		if current.Version == 0 {
+			var err error
+			if current, err = b.storeConfiguredMembers(ctx, current, id); err != nil {
+				return err
+			}
+		}
 		// Until then, the removed member may be the only one that a client knows.
-		if current.Version != 0 && !contexttime.Sleep(ctx, adviceDuration-time.Since(b.Members.AdviceTime)) {
+		if !contexttime.Sleep(ctx, adviceDuration-time.Since(b.Members.AdviceTime)) {
 			return errors.Join(admin.ErrUnavailable, ctx.Err())
 		}
 		if err := b.checkRemainingMembers(ctx, id); err != nil {
@@ -160,6 +170,15 @@ func (b *Backend) RemoveMember(ctx context.Context, id uint64) error {
 	}
 	members[index] = metastore.Member{ID: id}
 	return b.setMembers(ctx, current, members)
+}
+
+// storeConfiguredMembers precedes the first removal, because clients learn only stored members. It does nothing if that removal would be refused.
+func (b *Backend) storeConfiguredMembers(ctx context.Context, configured metastore.Membership, removedID uint64) (stored metastore.Membership, err error) {
+	if err = b.checkRemainingMembers(ctx, removedID); err == nil {
+		err = b.storeMembers(configured, configured.Members)
+		b.Members.AdviceTime = time.Now()
+	}
+	return b.Members.GetMembership(), err
 }
 
 func (b *Backend) checkRemainingMembers(ctx context.Context, removedID uint64) error {
