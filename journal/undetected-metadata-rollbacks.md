@@ -61,3 +61,7 @@ A server that misses that second is like one that was down when it was declared 
 
 The other three failures, and probably that of CI, are safe: the old MDS replays the entry from that witness and then waits for the new one. The script
 requires the report of an old disk instead, so it still fails in that way, in 4 of 745 runs with the fix. None of them served old metadata, which at that rate proves little.
+
+That wait is the right result, and the script was wrong. After the replay, the member has every entry that the running witness knows of. Its disk then equals that of a
+member which crashed just after that entry, and which must not be called old. Only the other witness can tell. The script now accepts that wait if the log shows the replay, starts the
+other witness, and requires a stop or the current metadata. It still fails for any old answer.

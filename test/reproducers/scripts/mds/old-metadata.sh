@@ -17,12 +17,14 @@ restore_images() {
   for name; do rm -r "${cluster_directory:?}/$name"; mv "$scratch_directory/image-$name" "$cluster_directory/$name"; done
 }
 
-# The arguments are the members to start.
+has_reported_old_disk() { grep -qs "older than the data servers" "$cluster_directory"/logs/mds*.log; }
+
+# The arguments are the members to start. IS_WAITING can name a command that recognizes another right result.
 require_refusal_of_old_metadata() {
   local name stat_output
   for name; do timeout 5 mirrorfs node start --cluster "$cluster_directory" "$name" &>/dev/null & done
   local deadline=$((SECONDS + 120))
-  until grep -qs "older than the data servers" "$cluster_directory"/logs/mds*.log; do
+  until has_reported_old_disk || ${IS_WAITING:-false}; do
     ((SECONDS < deadline)) || fail "no member has reported its old disk"
     stat_output=$(timeout 8 mirrorfs stat --cluster "$cluster_directory" /saved 2>&1)
     [[ $stat_output == *"no such file"* ]] && { wait; fail "the old metadata was served: $stat_output"; }
@@ -38,7 +40,8 @@ require_stop_after_return() {
   [[ $stat_output != *"no such file"* ]] || fail "the old metadata was served: $stat_output"
   control_node start "$1"
   local deadline=$((SECONDS + 120))
-  until grep -qs "older than the data servers" "$cluster_directory/logs/mds0.log"; do
+  # If the witness still has the missing entries, the member replays them instead.
+  until has_reported_old_disk || timeout 1 mirrorfs stat --cluster "$cluster_directory" /saved &>/dev/null; do
     ((SECONDS < deadline)) || fail "mds0 has not reported its old disk after the return of $1"
     sleep 0.1
   done
