@@ -141,6 +141,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [The metadata log](metadata-log.md)
 - [The MDS's cost and latency for a saved write](metadata-commit-path.md)
 - [The stall of a failover at the lab's load](failover-stall.md)
+- [An empty member kept what an old member had told it](empty-member-keeps-former-lineage.md)
 - [Changing the members of a running cluster](membership.md)
 - [A slow leader hands over](slow-leader.md)
 - [Member disks that fill](full-member-disks.md)
@@ -167,6 +168,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Per-client grace](per-client-grace.md)
 - [Exactly-once namespace changes across a restart](exactly-once-across-restart.md)
 - [Restart speed](restart-speed.md)
+- [A restart repaired Linux hosts' files that needed nothing](restart-repairs-clean-linux-files.md)
 
 <details><summary>Bugs and smaller decisions</summary>
 
@@ -823,6 +825,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Testing the promises, and testing the tests](promise-tests.md)
 - [Deterministic simulation of recovery](simulation.md)
 - [The checker's model](checker.md)
+- [The nightly load with jobs on mounts, through repeated restarts](jobs-through-restarts.md)
 - [Failure scenarios on real clusters](failure-scenarios.md)
 - [Scheduling the scripts](script-scheduling.md)
 - [The third release's losses and wrong answers](known-losses.md)

@@ -15,7 +15,12 @@ has excluded every other writer until then, so the record covers all their write
 **Tests.** `client/cutoff-after-layout-return-discards-overwrite` failed 1 of 1 runs before, and passed 3 of 3 after. With both writes at one offset, `fsync`
 gave `EIO` and the other host's byte remained, in 3 of 3 runs. `TestWriterResumesOnlyDisjointOverwriteAfterReservationTimeout` covers both cases.
 
-**What remains.** The other ends of a reservation start no record, so any other write is a conflict. Time ran out before an attempt at these:
+## A restart or the end of the lease
 
-- The MDS restarts before the timeout, and forgets that the writer has unsaved writes. Expected failure: `TestUnsavedOverwriteFailsAfterRestartBeforeReservationTimeout`.
-- By the source, without a test: the writer's lease ends before the timeout, or its append is still pending then.
+The MDS forgot in a restart that the writer still had its writes, and took the end of its lease for a release of the reservation. Neither started the record.
+That statement is now stored with the file, in the batch of the layout's return, and only the writer itself withdraws it.
+
+`history/restart-between-grants-discards-overwrite` failed 1 of 1 runs before. `TestWriterResumesOnlyDisjointOverwriteAfterRestartOrLeaseExpiry` replaces the test that required the error.
+A file's record has 4 more bytes while a grant is reserved.
+
+**What remains.** A writer with an incomplete append gets no record. The removal of that append would leave the file shorter than the record's size, so an extension by another writer could go unnoticed. Expected failure: `TestUnsavedOverwriteFailsBesideIncompleteAppend`.

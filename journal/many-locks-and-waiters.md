@@ -9,8 +9,10 @@
 
 After the fixes, at a load average of over 100, the reclaim took 5 s, and all 3,600 waiters got the lock in 51 s, of which 18 s are holding time.
 
-**Not done.** A Linux host's grace still ends after two periods, because it can repeat its reclaims without end.
-Taking a lock still writes its file's whole record.
+A Linux host can repeat its reclaims without end, so its grace at first still ended after two periods. It now continues while the count of its stateids and locked ranges
+reaches a new maximum every 5 s. `TestLinuxGraceLastsAsLongAsItsReclaimProgresses` checks both halves with a scripted host, and failed 2 of 2 runs before. No real host was that slow in a test.
+
+**Not done.** Taking a lock still writes its file's whole record.
 
 **Tests.** The two scripts, and `TestGraceOfAGoClientLastsAsLongAsItsReclaim`.
 

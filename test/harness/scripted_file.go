@@ -78,22 +78,27 @@ func (f *ScriptedFile) mustCall(operation nfs4.Operation) {
 // ReclaimOpen sends OPEN with CLAIM_PREVIOUS.
 func (f *ScriptedFile) ReclaimOpen() {
 	f.cluster.t.Helper()
-	f.reclaimOpen(0)
+	require.NoError(f.cluster.t, f.TryReclaimOpen())
 }
+
+// TryReclaimOpen is ReclaimOpen, and returns its error.
+func (f *ScriptedFile) TryReclaimOpen() error { return f.reclaimOpen(0) }
 
 // DeclareUnsavedWrites repeats ReclaimOpen with that statement.
 func (f *ScriptedFile) DeclareUnsavedWrites() {
 	f.cluster.t.Helper()
-	f.reclaimOpen(nfs4.ShareAccessUnsavedWrites)
+	require.NoError(f.cluster.t, f.reclaimOpen(nfs4.ShareAccessUnsavedWrites))
 }
 
-func (f *ScriptedFile) reclaimOpen(flags nfs4.ShareAccess) {
-	f.cluster.t.Helper()
+func (f *ScriptedFile) reclaimOpen(flags nfs4.ShareAccess) error {
 	args := f.client.newOpenArgs()
 	args.Claim, args.ShareAccess = nfs4.ClaimPrevious, args.ShareAccess|flags
 	var opened nfs4.OpenResult
-	f.mustCall(newOperation(args, &opened))
-	f.openStateID = opened.StateID
+	err := f.call(NewContext(f.cluster.t), newOperation(args, &opened))
+	if err == nil {
+		f.openStateID = opened.StateID
+	}
+	return err
 }
 
 // TryLock sends one LOCK for a write lock of the whole file.

@@ -190,3 +190,25 @@ func TestReportSurvivesCrashDuringGrace(t *testing.T) {
 	c.requireIntact(files)
 	require.Empty(t, c.ReadEvents().SelectFile(clean.ID), "repair events of the cleanly reclaimed file")
 }
+
+// Only new state prolongs the grace of a Linux host beyond two periods, because it can repeat its reclaims without end.
+func TestLinuxGraceLastsAsLongAsItsReclaimProgresses(t *testing.T) {
+	t.Parallel()
+	const gracePeriod = 8 * time.Second
+	c := harness.StartRelayed(t, clustertest.Options{GracePeriod: gracePeriod})
+	host := c.NewScriptedLinuxClient("host")
+	var files []*harness.ScriptedFile
+	for index := range 120 {
+		files = append(files, host.OpenFile(fmt.Sprint("file", index)))
+	}
+	c.RestartMDS()
+	host.Connect()
+	for _, file := range files {
+		file.ReclaimOpen()
+		time.Sleep(2*gracePeriod/100 + time.Millisecond)
+	}
+	require.True(t, c.GetStatus().Grace.IsActive)
+	harness.WaitUntil(t, "the grace period has ended despite the repeated reclaims", func() bool {
+		return files[0].TryReclaimOpen() != nil
+	})
+}

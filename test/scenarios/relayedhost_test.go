@@ -1,6 +1,9 @@
 package scenarios
 
 import (
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +74,36 @@ func TestStatusNamesRelayedHosts(t *testing.T) {
 	output, err := c.RunCommand("status")
 	require.NoError(t, err)
 	require.Regexp(t, "RELAYED HOST.*\nLinux NFSv4.2 new .*linux-sync\nLinux NFSv4.2 old .*unmount and mount it\n", output)
+}
+
+// Each write repeats the file's content, so its mirrors are equal wherever the restart interrupts it.
+func TestRestartDuringRelayedWritesRepairsNoEqualMirrors(t *testing.T) {
+	t.Parallel()
+	c := harness.StartRelayed(t, clustertest.Options{})
+	var files []*harness.ScriptedFile
+	for index := range 16 {
+		files = append(files, c.NewScriptedLinuxClient(fmt.Sprint("writer", index)).OpenFile(fmt.Sprint("output", index)))
+		files[index].WriteThroughMDS([]byte("saved"))
+	}
+	var writers sync.WaitGroup
+	var writeCount atomic.Int64
+	for _, file := range files {
+		writers.Go(func() {
+			for file.TryWriteThroughMDS(0, []byte("saved")) == nil {
+				writeCount.Add(1)
+			}
+		})
+	}
+	harness.WaitUntil(t, "the hosts are writing", func() bool { return writeCount.Load() > 200 })
+	c.RestartMDS()
+	writers.Wait()
+	harness.WaitUntil(t, "no file is being written, verified or repaired", func() bool {
+		for index := range files {
+			if c.ExplainFile(fmt.Sprint("output", index)).State != "clean" {
+				return false
+			}
+		}
+		return true
+	})
+	require.Zero(t, c.GetStatus().CompletedRepairCount)
 }

@@ -69,7 +69,7 @@ func (g *Grace) RecordReclaim(now time.Time, client Key) {
 	g.extendPeriod(client, min(now.Sub(g.startTime)+min(maxReclaimInterval, g.period), 2*g.period))
 }
 
-// RecordProgress is RecordReclaim without a limit, for a client that reclaims each of its opens and locks only once.
+// RecordProgress is RecordReclaim without a limit, for a client that is known not to repeat its earlier reclaims.
 func (g *Grace) RecordProgress(now time.Time, client Key) {
 	g.extendPeriod(client, now.Sub(g.startTime)+min(maxReclaimInterval, g.period))
 }

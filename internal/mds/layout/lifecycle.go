@@ -47,6 +47,11 @@ func (m *Manager) RecordUnsavedWrites(client clientstate.Key, file object.FileID
 	m.notifyFile(file, func(entry *filestate.Entry) { entry.File.RecordUnsavedWrites(client) })
 }
 
+// RecordRefusedClose records a CLOSE that client has sent on a lost session.
+func (m *Manager) RecordRefusedClose(client clientstate.Key, file object.FileID) {
+	m.notifyFile(file, func(entry *filestate.Entry) { entry.File.RecordRefusedClose(client) })
+}
+
 // ReclaimLayout restores the state of a read-write layout from before the restart, and reports whether it did.
 func (m *Manager) ReclaimLayout(client clientstate.Key, file object.FileID, args *nfs4.ReclaimLayoutArgs) (isValid bool) {
 	layoutID := parseStateID(args.StateID)

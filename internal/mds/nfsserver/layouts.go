@@ -65,6 +65,8 @@ type Layouts interface {
 	RecordStateRecovery(client clientstate.Key, file object.FileID)
 	// ReclaimLayout reports whether a layout stays valid. That requires ReclaimOpen, and precedes CompleteReclaim.
 	ReclaimLayout(client clientstate.Key, file object.FileID, args *nfs4.ReclaimLayoutArgs) bool
+	// RecordRefusedClose records a CLOSE that client has sent on a lost session.
+	RecordRefusedClose(client clientstate.Key, file object.FileID)
 	// RecordUnsavedWrites follows the reclaim of an open whose client has unsaved writes to file.
 	RecordUnsavedWrites(client clientstate.Key, file object.FileID)
 	// ReturnUndeliveredGrant precedes CompleteReclaim for a file whose OPEN and LAYOUTGET were not answered.

@@ -128,6 +128,8 @@ func (f *fakeLayouts) ReturnUndeliveredGrant(client clientstate.Key, file object
 	f.recordCall(layoutCall{method: "ReturnUndeliveredGrant", client: client, file: file})
 }
 
+func (f *fakeLayouts) RecordRefusedClose(clientstate.Key, object.FileID) {}
+
 func (f *fakeLayouts) RecordUnsavedWrites(clientstate.Key, object.FileID) {}
 
 func (f *fakeLayouts) ReclaimLayout(clientstate.Key, object.FileID, *nfs4.ReclaimLayoutArgs) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -155,6 +156,7 @@ func (c *compound) handleLostSession() {
 		if err == nil {
 			err = nfs4.ErrBadSession
 		}
+		c.recordLostClose()
 		hasReports := c.recordLostReports() || c.recordLostFlush()
 		hasRecalled, needsRetry := c.recallInheritedLayouts()
 		if needsRetry && c.delayLostRequest() {
@@ -171,6 +173,20 @@ func (c *compound) handleLostSession() {
 	c.acceptLostSequence()
 	c.executeFrom(1)
 	c.avoidReplayWaits()
+}
+
+// recordLostClose passes on the CLOSE of a Linux host in a compound that is rejected with NFS4ERR_BADSESSION.
+func (c *compound) recordLostClose() {
+	client := session.GetSessionOwner(c.sequence.SessionID)
+	hasClose := slices.ContainsFunc(c.operations, func(op operation) bool { return op.opcode == nfs4.OpClose })
+	if !hasClose || !c.sessions.IsInGrace(client) || !c.sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
+		return
+	}
+	if first, isPutFH := c.operations[1].args.(*nfs4.PutFHArgs); isPutFH {
+		if file, err := c.namespace.Handles.Decode(first.FileHandle); err == nil && c.awaitFiles() == nil {
+			c.layouts.RecordRefusedClose(client, file)
+		}
+	}
 }
 
 func (c *compound) acceptLostSequence() {

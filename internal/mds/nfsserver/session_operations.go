@@ -90,7 +90,7 @@ func (c *compound) checkGrace(isReclaim bool) error {
 	case isReclaim && !c.sessions.IsInGrace(c.client):
 		return c.checkLateReclaim()
 	case isReclaim:
-		c.request.RecordReclaim()
+		c.request.RecordReclaim(c.opens.CountState(c.client))
 	case !c.request.HasCompletedReclaim():
 		return nfs4.ErrGrace
 	}

@@ -45,6 +45,14 @@ func (t *Table) ensureIndex(client clientstate.Key) *clientIndex {
 	return t.findIndex(client)
 }
 
+// CountState returns the number of the stateids and locked ranges of client.
+func (t *Table) CountState(client clientstate.Key) int {
+	if index := t.findIndex(client); index != nil {
+		return index.countStateIDs() + int(index.lockCount.Load())
+	}
+	return 0
+}
+
 func (i *clientIndex) countStateIDs() int {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

@@ -36,6 +36,9 @@ const earlierWriterVersion = 10
 // fencedWritesVersion is the first one with UnfencedState.FencedWrites.
 const fencedWritesVersion = 10
 
+// expectedWriterVersion is the first one with Record.isWriterExpectedBack.
+const expectedWriterVersion = 11
+
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
@@ -114,6 +117,9 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	if r.AbsentWriter.Client != 0 && (c.FormatVersion == 0 || c.FormatVersion >= earlierWriterVersion) {
 		r.earlierAbsentWriter.CodeXDR(c)
 		xdr.Uint64(c, &r.earlierAbsentWriter.successorEpoch)
+	}
+	if r.InterruptedWriter != 0 && (c.FormatVersion == 0 || c.FormatVersion >= expectedWriterVersion) {
+		xdr.Bool(c, &r.isWriterExpectedBack)
 	}
 }
 

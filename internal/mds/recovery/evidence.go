@@ -47,6 +47,9 @@ func (e Evidence) String() string {
 
 // addEvidence records a reason and starts the repair sequence from its first step.
 func (t *mirrorTrust) addEvidence(reason Evidence, store object.StoreID) {
+	if t.isVerifyingLostWrite() {
+		reason |= EvidenceMissingReclaim
+	}
 	if t.Evidence == 0 {
 		t.invalidateReaders()
 	}

@@ -38,6 +38,8 @@ const (
 // holder is the part of Record.Intent that is not stored. Each grant replaces it.
 type holder struct {
 	state holderState
+	// hasRefusedClose means that the holder has sent a CLOSE on its session from before the restart.
+	hasRefusedClose bool
 	// grantTime is zero for a layout that was reclaimed.
 	grantTime time.Time
 	// extendedHold is how long after the grant no waiter causes a recall, beyond Timing.MinimumHold.

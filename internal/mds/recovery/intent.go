@@ -8,7 +8,7 @@ import (
 )
 
 // ServerWriter holds the intents of writes that go through the metadata server.
-// It never reclaims, so a restart repairs the files that it was writing.
+// It never reclaims, so a restart fences and compares the mirrors of the files that it was writing.
 const ServerWriter clientstate.Key = 1
 
 // AttributeWaiter is the waiter of a truncate or of an explicit mtime, which
@@ -49,6 +49,13 @@ func (q *grantQueue) ReclaimOpen(client clientstate.Key) {
 	}
 }
 
+// RecordRefusedClose records that client was closing an open at the restart. Linux does not reclaim such an open.
+func (q *grantQueue) RecordRefusedClose(client clientstate.Key) {
+	if q.IsHeldBy(client) && q.holder.isInGrace() {
+		q.holder.hasRefusedClose = true
+	}
+}
+
 // ReclaimLayout reports whether client, which has reclaimed its open, may go on using the layout
 // with layoutID and epoch. That changes no record: the file continues as if there had been no restart.
 //
@@ -79,7 +86,7 @@ func (q *grantQueue) CompleteReclaim(client clientstate.Key) bool {
 		q.holder.state = holderActive
 	case state != holderUnreclaimed:
 		return false
-	case q.Intent.IsClosed:
+	case q.Intent.IsClosed || q.holder.hasRefusedClose:
 		// No reclaim is missing, because the client had no open to reclaim. The intent ends as in CloseIntent.
 		q.holder.state = holderClosed
 	default:
@@ -92,9 +99,16 @@ func (q *grantQueue) CompleteReclaim(client clientstate.Key) bool {
 // LoseClient records that client is gone without returning its layout. It
 // reports whether the intent was still waiting for a reclaim.
 func (q *grantQueue) LoseClient(client clientstate.Key) (wasUnreclaimed bool) {
-	q.ReleaseReservation(client)
+	q.endReservation(client)
 	// After a close, the pending fence and comparison do not depend on the client.
 	if !q.IsHeldBy(client) || q.holder.state == holderClosed {
+		return false
+	}
+	if client == ServerWriter && q.Evidence == 0 {
+		// The write may have reached every mirror or none. See addEvidence for the other case.
+		q.holder.revoke()
+		q.HasUndecidedWrites = true
+		q.markChanged()
 		return false
 	}
 	if q.holder.isInGrace() {
@@ -151,7 +165,8 @@ func (q *grantQueue) MarkIntentClosed(client clientstate.Key) {
 // IsFencingLostWriter reports whether a lost client can still change what readers
 // see, until a fence that a reachable mirror makes possible.
 func (q *grantQueue) IsFencingLostWriter() bool {
-	return q.holder.isRevoked() && q.Evidence&(EvidenceClientLost|EvidenceMissingReclaim) != 0 &&
+	isLost := q.Evidence&(EvidenceClientLost|EvidenceMissingReclaim) != 0 || q.isVerifyingLostWrite()
+	return q.holder.isRevoked() && isLost &&
 		q.findMirror(func(mirror *Mirror) bool {
 			state := q.getServer(mirror).State
 			return q.wasGranted(mirror) && (state == ServerUp || state == ServerConnecting)
@@ -160,8 +175,8 @@ func (q *grantQueue) IsFencingLostWriter() bool {
 
 func (q *grantQueue) revokeIntent(reason Evidence) {
 	q.holder.revoke()
-	q.HasUndecidedWrites = true
 	q.trust.addEvidence(reason, 0)
+	q.HasUndecidedWrites = true
 }
 
 func (q *grantQueue) releaseIntent() {

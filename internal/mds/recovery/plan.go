@@ -157,7 +157,7 @@ func (p *repairPlanner) markVerified(status object.Status) {
 		p.LimitExtras(0)
 	}
 	p.Length, p.Digest = status.Length, status.Digest
-	p.IsUnverified, p.Evidence = false, 0
+	p.IsUnverified, p.Evidence, p.HasUndecidedWrites = false, 0, false
 	p.Adopted = AdoptedContent{}
 	p.tail.recoverSize(status.Length)
 	p.resetRound()

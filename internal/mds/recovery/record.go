@@ -22,6 +22,8 @@ type Record struct {
 	Intent Intent
 	// InterruptedWriter lost the latest layout before it had finished, and has the next write grant.
 	InterruptedWriter clientstate.Key
+	// isWriterExpectedBack means that InterruptedWriter has said that it still has its unfinished writes, and has not released that grant.
+	isWriterExpectedBack bool
 	// GrantEpoch is the epoch of the latest read-write layout.
 	GrantEpoch          object.Epoch
 	Succession          Succession
@@ -41,7 +43,7 @@ type Record struct {
 	// IsUnverified is true from a grant or a truncate until the mirrors are found identical.
 	IsUnverified bool
 	Evidence     Evidence
-	// HasUndecidedWrites is true from the revocation of a writer until the choice of a source, or the
+	// HasUndecidedWrites is true from the revocation of a writer until the choice of a source, a verification, or the
 	// loss of every mirror. Meanwhile its writes can still change the content and size that readers see.
 	HasUndecidedWrites bool
 	// Adopted is zero unless the current repair has chosen a source.
@@ -65,6 +67,9 @@ func (r *Record) HasIntent() bool { return r.Intent.Client != 0 }
 func (r *Record) IsHeldBy(client clientstate.Key) bool {
 	return r.HasIntent() && r.Intent.Client == client
 }
+
+// isVerifyingLostWrite reports whether a restart has interrupted ServerWriter, and nothing shows yet that the file needs a repair.
+func (r *Record) isVerifyingLostWrite() bool { return r.HasUndecidedWrites && r.Evidence == 0 }
 
 // GetSizeLimit returns the argument of SetSizeLimit for as long as the file may grow, and then zero.
 func (r *Record) GetSizeLimit() uint64 {

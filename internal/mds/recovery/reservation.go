@@ -23,8 +23,6 @@ type reservation struct {
 	// willRepeat means that the writer has said that it still has its unfinished writes,
 	// and that a pending append is one of them.
 	willRepeat bool
-	// isReleased means that ReleaseReservation has set deadline, so the writer is not expected back.
-	isReleased bool
 }
 
 // ReturnUnfinished is ReturnIntent for a client that still has unsaved writes, and asks
@@ -35,6 +33,7 @@ func (q *grantQueue) ReturnUnfinished(client clientstate.Key) {
 	}
 	if q.reserveGrantForRepetition(client); q.InterruptedWriter == client {
 		q.reservation.willRepeat = true
+		q.setWriterExpectedBack(true)
 		q.ReturnIntent(client)
 	} else {
 		// The next writer needs a size that covers whatever part of them has landed.
@@ -52,15 +51,32 @@ func (q *grantQueue) RecordCommit(end uint64) {
 	}
 }
 
+func (q *grantQueue) setWriterExpectedBack(isExpected bool) {
+	if q.isWriterExpectedBack != isExpected {
+		q.isWriterExpectedBack = isExpected
+		q.markChanged()
+	}
+}
+
 // ReleaseReservation gives up the next grant if it is reserved for client.
 func (q *grantQueue) ReleaseReservation(client clientstate.Key) {
+	if q.InterruptedWriter == client {
+		q.setWriterExpectedBack(false)
+	}
+	q.endReservation(client)
+}
+
+// endReservation is ReleaseReservation for a client that may still return with its unfinished writes.
+func (q *grantQueue) endReservation(client clientstate.Key) {
 	switch {
 	case q.InterruptedWriter == 0 || q.InterruptedWriter != client:
 	case q.IsUnverified && q.Evidence == 0 && !q.HasIntent():
 		// Plan ends it, after the verification that recovers the size.
-		q.reservation.deadline, q.reservation.isReleased, q.unsavedReclaimer = q.environment.Now(), true, 0
-	default:
+		q.reservation.deadline, q.unsavedReclaimer = q.environment.Now(), 0
+	case q.HasIntent():
 		q.cancelReservation()
+	default:
+		q.expireReservation()
 	}
 }
 
@@ -95,7 +111,7 @@ func (q *grantQueue) cancelReservation() {
 // the AbsentWriter. Its ChangedRanges start empty, because the reservation has excluded every other writer.
 func (q *grantQueue) expireReservation() {
 	client := q.InterruptedWriter
-	isExpectedBack := q.reservation.willRepeat && !q.reservation.isReleased
+	isExpectedBack := q.isWriterExpectedBack
 	q.cancelReservation()
 	// Length may include a torn append, whose removal would leave the file shorter than AbsentWriter.Size.
 	if isExpectedBack && q.AbsentWriter.Client == 0 && !q.hasPendingAppend() {
@@ -106,7 +122,7 @@ func (q *grantQueue) expireReservation() {
 
 func (q *grantQueue) clearReservation() {
 	q.InterruptedWriter = 0
-	q.reservation.willRepeat, q.reservation.isReleased = false, false
+	q.reservation.willRepeat, q.isWriterExpectedBack = false, false
 	q.reservation.deadline = time.Time{}
 	q.markChanged()
 }
@@ -217,6 +233,7 @@ func (q *grantQueue) updateReservationDeadline(now time.Time) time.Time {
 func (q *grantQueue) RecordRefusal(client clientstate.Key) {
 	if q.InterruptedWriter == client {
 		q.reservation.willRepeat, q.unsavedReclaimer = false, 0
+		q.setWriterExpectedBack(false)
 		q.round.notBefore = time.Time{}
 	}
 }

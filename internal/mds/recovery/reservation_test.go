@@ -269,8 +269,27 @@ func TestAbsentWriterResumesOnlyDisjointOverwriteAfterErrorReport(t *testing.T) 
 	}
 }
 
+func TestWriterResumesOnlyDisjointOverwriteAfterRestartOrLeaseExpiry(t *testing.T) {
+	for name, beforeTimeout := range map[string]func(*fixture){
+		"restart":                    (*fixture).restartMetadataServer,
+		"lease expiry":               func(f *fixture) { f.LoseClient(writer) },
+		"restart, then missed grace": func(f *fixture) { f.restartMetadataServer(); f.LoseClient(writer) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.True(t, canResumeAfterReservationTimeout(t, 1, beforeTimeout))
+			require.False(t, canResumeAfterReservationTimeout(t, 0, beforeTimeout))
+		})
+	}
+}
+
 // This is a documented limit; see journal/cutoff-after-layout-return-discards-overwrite.md.
-func TestUnsavedOverwriteFailsAfterRestartBeforeReservationTimeout(t *testing.T) {
-	canResume := canResumeAfterReservationTimeout(t, 1, (*fixture).restartMetadataServer)
-	require.False(t, canResume)
+func TestUnsavedOverwriteFailsBesideIncompleteAppend(t *testing.T) {
+	require.False(t, canResumeAfterReservationTimeout(t, 1, func(f *fixture) {
+		f.AnnounceAppend(1, 4, f.size)
+		f.appendTo(storeA, storeB)
+		f.size = 1
+		f.setState(storeB, ServerDown)
+		f.Plan()
+		f.LoseClient(writer)
+	}))
 }

@@ -68,6 +68,9 @@ type client struct {
 	pushLeaseExtension atomic.Int64
 	// isReclaiming means that the client has sent a reclaim since the last Tick.
 	isReclaiming atomic.Bool
+	// reclaimedStateCount is the latest argument of RecordReclaim. maxReclaimedStateCount is the highest that Tick has seen.
+	reclaimedStateCount    atomic.Int64
+	maxReclaimedStateCount int64
 	// isInGrace mirrors Manager.grace for readers that hold no lock.
 	isInGrace atomic.Bool
 	// replyDelayTime is that of the latest RecordReplyDelay, or nil.

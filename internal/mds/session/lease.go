@@ -22,7 +22,11 @@ func (c *client) renewLease() {
 }
 
 // RecordReclaim notes that the client is reclaiming, which extends its grace at the next Tick.
-func (r *Request) RecordReclaim() { r.session.client.isReclaiming.Store(true) }
+// stateCount is the number of stateids and locked ranges that it has so far.
+func (r *Request) RecordReclaim(stateCount int) {
+	r.session.client.reclaimedStateCount.Store(int64(stateCount))
+	r.session.client.isReclaiming.Store(true)
+}
 
 // tick is the result of one Tick.
 type tick struct {
@@ -67,7 +71,9 @@ func (m *Manager) Tick(now time.Time) {
 	for _, c := range m.clientByID {
 		switch {
 		case !c.isReclaiming.Swap(false):
-		case c.getProfile().Has(clientstate.UsesWriteBack):
+		case c.getProfile().Has(clientstate.UsesWriteBack), c.reclaimedStateCount.Load() > c.maxReclaimedStateCount:
+			// Any other client can repeat its reclaims without end, so only new state counts as its progress.
+			c.maxReclaimedStateCount = max(c.maxReclaimedStateCount, c.reclaimedStateCount.Load())
 			m.grace.RecordProgress(m.toServiceTime(now), c.key)
 		default:
 			m.grace.RecordReclaim(m.toServiceTime(now), c.key)
