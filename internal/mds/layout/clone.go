@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -87,13 +88,45 @@ func (m *Manager) CopyFile(ctx context.Context, client clientstate.Key, source, 
 		}
 		return m.Namespace.ReserveQuotaGrowth(inode, clone.sourceInode.Size)
 	}
-	err = clone.copyContent(ctx)
+	if err = clone.dropUnwrittenMirrors(ctx); err == nil {
+		err = clone.copyContent(ctx)
+	}
 	if errors.Is(err, recovery.ErrCloneFailed) || errors.Is(err, recovery.ErrMustWait) {
 		return nfs4.ErrXDev
 	} else if err == nil {
 		m.awaitRecall(ctx, client, target)
 	}
 	return toStatus(err, nfs4.ErrDelay)
+}
+
+// dropUnwrittenMirrors ends the write layout that Linux gets with its OPEN of the target. That grant
+// counts as having uncommitted writes until the file is closed, unless the mirrors show that they are empty.
+func (c *fileClone) dropUnwrittenMirrors(ctx context.Context) error {
+	if !c.HasUnfinishedWrites(c.target) {
+		return nil
+	}
+	var queriedEpoch object.Epoch
+	recordEpoch := func(entry *filestate.Entry) error {
+		queriedEpoch = entry.File.GrantEpoch
+		return nil
+	}
+	err := c.changeEmptyTarget(ctx, recordEpoch)
+	if errors.Is(err, recovery.ErrMustWait) {
+		// Linux forgets a recalled layout that it has not used. That leaves a suspect mark, which the second call examines.
+		err = c.changeEmptyTarget(ctx, recordEpoch)
+	}
+	if err != nil {
+		return err
+	}
+	if minimumSize, err := c.RefreshAttributes(ctx, c.client, c.target); err != nil || minimumSize > 0 {
+		return cmp.Or(err, recovery.ErrCloneFailed)
+	}
+	return c.changeEmptyTarget(ctx, func(entry *filestate.Entry) error {
+		if file := entry.File; file.GrantEpoch == queriedEpoch && !file.HasUndecidedWrites && !file.AwaitsCandidate() {
+			file.Truncate(0, 0)
+		}
+		return nil
+	})
 }
 
 // awaitRedundancy returns recovery.ErrMustWait at the end of ctx. One call may run at a time.

@@ -73,6 +73,7 @@ type compound struct {
 	finishBarrierOperation func()
 	// mayFollowSkippedFlush means that the request may have waited for a size refresh, during which an exit skips its flush.
 	mayFollowSkippedFlush bool
+	refreshedOpen         refreshedOpen
 
 	view            namespace.View
 	current, saved  fileCursor

@@ -1,11 +1,13 @@
 package nfsserver
 
 import (
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -55,6 +57,36 @@ func (c *compound) relayNewOpen(file object.FileID, attributes *nfs4.Attributes)
 		attributes.Mask.Set(nfs4.AttrMDSThreshold)
 		attributes.MDSThreshold = []nfs4.SizeThreshold{{LayoutType: nfs4.LayoutTypeFlexFiles, ReadSize: math.MaxInt64, WriteSize: math.MaxInt64}}
 	}
+}
+
+// awaitAttributesOfRelayedOpen makes an OPEN that may need relayNewOpen wait in place of its GETATTR. If that
+// fails, Linux keeps the open without a threshold, and fetches the attributes with a request that cannot have one.
+func (o *opening) awaitAttributesOfRelayedOpen(file object.FileID) error {
+	mayBeRelayed := o.request.Access == openstate.ShareBoth || o.sessions.GetDataPath(o.client).IsWithdrawn() || o.opens.HasRelayedWrites(o.client, file)
+	if !mayBeRelayed || !o.skipsFlushInRecovery() {
+		return nil
+	}
+	minimumSize, err := o.layouts.RefreshAttributes(o.ctx, o.client, file)
+	if err != nil {
+		return err
+	}
+	o.refreshedOpen = refreshedOpen{file, minimumSize}
+	return o.layouts.CheckAttributeAccess(o.client, file)
+}
+
+// refreshedOpen is the result of the Layouts.RefreshAttributes in awaitAttributesOfRelayedOpen.
+type refreshedOpen struct {
+	file        object.FileID
+	minimumSize uint64
+}
+
+// refreshAttributes is Layouts.RefreshAttributes. After a refreshedOpen it does not fail for a later event, which is concurrent with that open.
+func (c *compound) refreshAttributes(file object.FileID) (minimumSize uint64, err error) {
+	minimumSize, err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
+	if errors.Is(err, nfs4.ErrDelay) && c.refreshedOpen.file == file {
+		return c.refreshedOpen.minimumSize, nil
+	}
+	return minimumSize, err
 }
 
 func (c *compound) isWriteOpen() bool {

@@ -148,7 +148,7 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 			c.isReplayDeferred = true
 			return nil, nfs4.ErrDelay
 		}
-		minimumSize, err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
+		minimumSize, err = c.refreshAttributes(file)
 	}
 	if c.current.openCause == openedOnRequest && (err != nil || c.layouts.CheckAttributeAccess(c.client, file) != nil) {
 		// Every call of the host would wait for a repetition of this OPEN. The request that has caused it waits instead.

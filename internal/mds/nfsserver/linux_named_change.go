@@ -1,6 +1,7 @@
 package nfsserver
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 )
 
 // checkChangeByName returns NFS4ERR_STALE if a Linux host may be changing or removing a file through a path that it has lost.
-// No RENAME can be refused: it may be either half of the replacement of an open file, which Linux does not repeat.
 func (c *compound) checkChangeByName(arguments nfs4.Args) error {
 	if !c.profile.Has(clientstate.CachesNames) || c.replayed != nil || !c.current.isSet {
 		return nil
@@ -25,7 +25,9 @@ func (c *compound) checkChangeByName(arguments nfs4.Args) error {
 		isStale = c.refuseAttributeChange(false)
 	case *nfs4.RemoveArgs:
 		// Linux does not repeat the REMOVE of a silly-renamed file.
-		isStale = !strings.HasPrefix(args.Name, sillyrename.Prefix) && c.refuseChange(args.Name)
+		isStale = !strings.HasPrefix(args.Name, sillyrename.Prefix) && c.refuseChange(c.current.file, args.Name)
+	case *nfs4.RenameArgs:
+		isStale = c.saved.isSet && c.refuseRename(args)
 	}
 	if isStale {
 		return nfs4.ErrStale
@@ -46,7 +48,7 @@ func (c *compound) recordStaleHandle(err error) error {
 func (c *compound) refuseAttributeChange(isTruncateByName bool) bool {
 	file := c.current.file
 	if inode, err := c.namespace.GetInode(file); err != nil || inode.Type != namespace.TypeRegular ||
-		!isTruncateByName && c.opens.GetAccess(c.client, file) != 0 || !c.refuseChange("") {
+		!isTruncateByName && c.opens.GetAccess(c.client, file) != 0 || !c.refuseChange(file, "") {
 		return false
 	}
 	if isTruncateByName {
@@ -55,13 +57,33 @@ func (c *compound) refuseAttributeChange(isTruncateByName bool) bool {
 	return true
 }
 
-// refuseChange is namecache.History.RefuseChange for name in the current file, on a path through that file and its ancestors.
-func (c *compound) refuseChange(name string) bool {
+// refuseRename exempts both halves of the replacement of an open file. Linux does not repeat the first, and a refusal of the second would delete the target.
+func (c *compound) refuseRename(args *nfs4.RenameArgs) bool {
+	if strings.HasPrefix(args.NewName, sillyrename.Prefix) {
+		return false
+	}
+	// One refusal counts for both paths.
+	isSourceStale, isTargetStale := c.refuseChange(c.saved.file, args.OldName), c.refuseChange(c.current.file, args.NewName)
+	return (isSourceStale || isTargetStale) && !c.mayBeMovedAside(args.NewName)
+}
+
+// mayBeMovedAside reports whether name in the current directory may have been renamed to a temporary name. It reads the
+// directory, because sillyrename.Table does not outlast a restart. A directory of more than one page may hold any name.
+func (c *compound) mayBeMovedAside(name string) bool {
+	if _, err := c.namespace.Lookup(c.credentials, c.current.file, name); err == nil {
+		return false
+	}
+	entries, isEnd, err := c.namespace.ReadDirectory(namespace.Credentials{}, c.current.file, 0, namespace.MaxPageLength)
+	return err != nil || !isEnd || slices.ContainsFunc(entries, func(entry namespace.Entry) bool { return strings.HasPrefix(entry.Name, sillyrename.Prefix) })
+}
+
+// refuseChange is namecache.History.RefuseChange for name in target, on a path through target and its ancestors.
+func (c *compound) refuseChange(target object.FileID, name string) bool {
 	var pathFiles []object.FileID
-	for file := c.current.file; file != 0 && file != namespace.RootID && len(pathFiles) < maxPathDepth; {
+	for file := target; file != 0 && file != namespace.RootID && len(pathFiles) < maxPathDepth; {
 		inode, _ := c.namespace.GetInode(file) // A removed directory has no parent.
 		c.nameHistory.AddForgottenRemovals(&inode)
 		pathFiles, file = append(pathFiles, file), inode.Parent
 	}
-	return c.nameHistory.RefuseChange(time.Now(), c.client, namespace.Location{Directory: c.current.file, Name: name}, pathFiles)
+	return c.nameHistory.RefuseChange(time.Now(), c.client, namespace.Location{Directory: target, Name: name}, pathFiles)
 }

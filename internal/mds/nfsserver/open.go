@@ -340,6 +340,9 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 		if err := o.layouts.FinalizeSize(o.ctx, o.client, file); err != nil {
 			return err
 		}
+		if err := o.awaitAttributesOfRelayedOpen(file); err != nil {
+			return err
+		}
 	}
 	// The reads themselves may come from the client's cache.
 	if o.request.Access&openstate.ShareRead != 0 && !o.request.IsReclaim && !o.request.IsCreator {
