@@ -17,6 +17,10 @@ A LAYOUTGET for a flush shows that a threshold was not applied, and ends the ass
 **After a lease expiry.** The independent test of the mounts found that the reopen forgot the choice. A later mapping used layouts and lost 11 of 16 MiB, and the relayed descriptor made other hosts wait for 80 s.
 The record of the expired opens now lists the relayed files (`linux/expired-lease-loses-later-mapped-stores`).
 
+**After a delayed open.** The same test found that Linux keeps an open whose GETATTR gets `NFS4ERR_DELAY`, without a threshold. The OPEN now waits in its place, and its GETATTR falls back on that result (`linux/delayed-open-loses-mapped-stores`).
+A reply with only the threshold was rejected from the source: Linux then fetches the attributes again, and `nfs_fattr_init` discards it. One without the size would keep a stale cache valid.
+The GETATTR can still be delayed if the host's own layout turns stale during that compound, or after a truncating OPEN. That descriptor is then direct, and has the marks.
+
 ## Cost
 
 - Reads and writes through `O_RDWR` pass the MDS, as those of HDF5, SQLite, `fio` and Go's `os.Create` do. Their speed was not measured. `O_WRONLY` and `O_RDONLY` stay direct.
