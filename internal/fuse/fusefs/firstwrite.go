@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // A file that may only be mapped has no truncateGate, and keeps a size that is too large. Its first cached write could then hold the
@@ -24,7 +25,11 @@ func (fs *fileSystem) expectChanges(n *node) {
 // prepareFirstWrite does nothing for an untraced caller, because getxattr(2) sends the same request without the lock.
 func (fs *fileSystem) prepareFirstWrite(interrupted <-chan struct{}, header *fuse.InHeader) error {
 	n := fs.nodes.get(header.NodeId)
-	if n == nil || !n.mayOnlyBeMapped() || fs.pathCalls.IsChild(header.Pid) || !readSystemCall(header.Pid).isWrite() {
+	if n == nil || !n.mayOnlyBeMapped() || fs.pathCalls.IsChild(header.Pid) {
+		return nil
+	}
+	// fallocate sends that request too, and afterwards makes the kernel ignore every smaller size until its reply.
+	if call := readSystemCall(header.Pid); !call.isWrite() && call.number != unix.SYS_FALLOCATE {
 		return nil
 	}
 	ctx, end := fs.beginRequest(interrupted, header)

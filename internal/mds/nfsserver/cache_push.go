@@ -2,6 +2,7 @@ package nfsserver
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -182,20 +183,26 @@ func (c *compound) awaitPush(planned plannedPush, outcome cachelease.Outcome) {
 		return
 	}
 	confirmation := coherence.FileVersion{File: planned.version.File, Kind: coherence.PushConfirmation, Change: planned.version.Change}
-	sufficientOutcome := cachelease.Applied
+	sufficientOutcome, needsReminder := cachelease.Applied, false
 	switch {
 	case planned.isResize:
 		confirmation.Kind = coherence.PushResizeConfirmation
 	case c.profile.Has(clientstate.UsesWriteBack):
-		if c.sendReminder(planned.version) == nil {
-			return
-		}
-		sufficientOutcome = cachelease.Pending
+		needsReminder = true
 	case c.layouts.HasUnfinishedWrites(confirmation.File):
 		// The change attribute does not count those writes yet.
 		confirmation.Kind, confirmation.Change = coherence.PushGrantConfirmation, confirmation.Change+1
 	}
 	askAgain := func() cachelease.Outcome {
+		// A writer that the reminder has not reached, as after its eviction, would not wait itself. One that refuses it is too old for that.
+		if needsReminder {
+			err := c.sendReminder(planned.version)
+			if err == nil {
+				return cachelease.Applied
+			} else if status, isRefused := errors.AsType[nfs4.Status](err); isRefused && status != nfs4.ErrBadSession && status != nfs4.ErrDelay {
+				sufficientOutcome, needsReminder = cachelease.Pending, false
+			}
+		}
 		if outcome := c.askForConfirmation(confirmation); outcome > sufficientOutcome {
 			return outcome
 		}

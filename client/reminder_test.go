@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"context"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+)
+
+// slowKernel is an fsclient.KernelCache that calls handleFirstPush, and keeps every push pending until isApplied is set.
+type slowKernel struct {
+	pushHandler
+	handleFirstPush func()
+	isApplied       atomic.Bool
+}
+
+func (k *slowKernel) HandlePush(context.Context, coherence.FileVersion) bool {
+	k.handleFirstPush()
+	return !k.isApplied.Load()
+}
+
+func TestSaveOfEvictedWriterWaitsForPendingPush(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	writer := createFile(t, cluster.NewClient(client.Options{Name: "writer"}), "file")
+	var evictionErr error
+	kernel := new(slowKernel)
+	kernel.handleFirstPush = sync.OnceFunc(func() {
+		evictionErr = cluster.Admin().EvictClient(t.Context(), "writer")
+		time.AfterFunc(time.Second, func() { kernel.isApplied.Store(true) })
+	})
+	receiver := cluster.NewClient(client.Options{CachesDirectories: true})
+	(*fsclient.Client)(receiver).SetKernelCache(kernel)
+	openFile(t, receiver, "file", os.O_RDONLY)
+	// Under load, the eviction can outlast the callback, after which only the lease makes a writer wait.
+	require.NoError(t, (*fsclient.Client)(receiver).ExtendPushLease(t.Context(), coherence.MaxPushLeaseExtension))
+
+	writeAt(t, writer, []byte("data"), 0)
+	err := writer.Sync()
+	require.True(t, err != nil || kernel.isApplied.Load(), "Sync has succeeded while its push was pending")
+	kernel.handleFirstPush()
+	require.NoError(t, evictionErr)
+}
