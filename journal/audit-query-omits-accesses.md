@@ -19,3 +19,7 @@
 
 **Cost.** An entry of a file with several links reads the ancestors of each, and grows by their paths, in an optional trailing field. Each open in a snapshot reaches the MDS
 while any tree is audited. Not measured.
+
+**Two more omissions, found by the independent test of the operator's tools.** The rename of an unaudited ancestor of an audited tree had no entry. A directory's rename now
+walks up from each audited root (`access/audit-omits-rename-of-ancestor`); the cost was not measured. A command's entry kept the spelling `/./projects`, so the query now
+cleans each path, which also finds the existing entries (`access/audit-path-omits-command-with-dot`).

@@ -100,6 +100,23 @@ func (n *Namespace) IsAudited(id object.FileID) bool {
 	return isAudited || err != nil && !isAbsent(err)
 }
 
+// ContainsAuditRoot reports whether the live inode id is a directory above the root of an audited tree. A BatchHook may call it.
+func (n *Namespace) ContainsAuditRoot(id object.FileID) bool {
+	if inode, err := n.ReadUnlockedInode(id); err != nil || inode.Type != TypeDirectory {
+		return false
+	}
+	visited := directorySet{RootID: true}
+	for directory := range n.GetAuditRoots() {
+		for !visited[directory] {
+			visited[directory] = true
+			if inode, err := n.ReadUnlockedInode(directory); err == nil {
+				directory = inode.Parent
+			}
+		}
+	}
+	return visited[id]
+}
+
 // IsEntryAudited is IsAudited for the file at the live location, and false if there is none. A BatchHook may call it.
 func (n *Namespace) IsEntryAudited(location Location) bool {
 	var candidates bucket

@@ -75,8 +75,8 @@ func (c *compound) isEventAudited(event auditEvent, file object.FileID) bool {
 			return true
 		}
 	}
-	// A rename also deletes the name of the file that it replaces.
-	return event.operation == auditlog.Rename && c.namespace.IsEntryAudited(event.target)
+	// A rename also deletes the name of the file that it replaces, and changes the path of each tree below it.
+	return event.operation == auditlog.Rename && (c.namespace.IsEntryAudited(event.target) || file != 0 && c.namespace.ContainsAuditRoot(file))
 }
 
 func (c *compound) newAuditEntry(event auditEvent, file object.FileID) auditlog.Entry {

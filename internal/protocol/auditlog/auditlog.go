@@ -3,6 +3,7 @@ package auditlog
 
 import (
 	"bytes"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -162,6 +163,10 @@ var treeOperations = []Operation{Rename, "snapshot restore", "trash restore", "t
 
 func (q *Query) concernsTree(entry *Entry) bool {
 	return entry.HasUnlistedPaths || slices.ContainsFunc(append([][]byte{entry.Path, entry.NewPath}, entry.OtherPaths...), func(path []byte) bool {
+		if len(path) > 0 {
+			// The entry of a command has the path as its operator has spelled it.
+			path = []byte(filepath.Clean(string(path)))
+		}
 		return isInTree(path, q.Path) || isInTree(removeSnapshotName(path), q.Path) ||
 			len(path) > 0 && slices.Contains(treeOperations, entry.Operation) && isInTree(q.Path, path)
 	})
