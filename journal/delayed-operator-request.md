@@ -25,10 +25,20 @@ last 4,096 indirect writes, and ran what it had forgotten.
 | Numbering the indirect writes of each data server | It needs state for each run of a server, and covers no command. |
 
 **What remains.** Results are not stored, so an attempt that an election or a timeout interrupts is run again while its command is still waiting. Those calls are idempotent.
-A member that is cut off after such a declaration still forwards it when it returns. A killed command's request can start for up to 5 s. A request without a ticket is still run, because commands and data servers of the previous release send none.
+A killed command's request can start for up to 5 s. A request without a ticket is still run, because commands and data servers of the previous release send none.
 
 **Tests.** The three scripts failed before the fix. The two commands' scripts now delay each of their requests in turn, because tickets have shifted the numbers.
 `TestDelayedOrRepeatedOperatorRequestHasNoSecondEffect` delays, repeats and cuts off every changing call in a seeded order, also across a restart, and counts the executions in the audit log.
 
 **Cost.** One more round trip for each changing call and each indirect WRITE or COMMIT; not measured. An indirect WRITE that is in flight at an MDS crash waits for up to 5 s more.
 A data server leaves a paused follower after 5 s instead of 45 s, unless the pause falls between the ticket and the reply. The API has the new call `/v1/issue-ticket`.
+
+## A declaration before the election
+
+A member without a leader keeps `set-server-state dead` in memory, and forwards it to the next leader that it sees. If it was paused or cut off meanwhile, that undid a later `active`.
+
+Each server's record now counts the operator's commands. Unless the member has won the election itself, it drops a declaration if the leader's count exceeds the one that it had, and logs that.
+Dropping every declaration that another member's election has overtaken was rejected, because the command has succeeded. A timeout cannot tell the order of two commands.
+
+`TestPausedMemberForwardsOnlyCurrentDeclaration` fails without that comparison. A command in the one round trip between the comparison and the forwarded call can still be undone.
+The record and the JSON status have one more field.

@@ -209,6 +209,8 @@ func (s ServerState) Validate() error {
 type DataServer struct {
 	Name  string      `json:"name"`
 	State ServerState `json:"state"`
+	// StateChangeCount is how often the operator has set State.
+	StateChangeCount uint64 `json:"state_change_count"`
 	// Version is empty if the server has not reported one in this term.
 	Version string `json:"version"`
 	// IsOnline is true while the server answers probes, and is admitted or waits for the confirmation of the metadata.

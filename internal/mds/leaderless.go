@@ -2,10 +2,12 @@ package mds
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
@@ -31,9 +33,9 @@ func (n *node) forwardDeclarations(ctx context.Context) {
 	for ctx.Err() == nil {
 		leaderID, leaderChanged := n.store.WatchLeaderID()
 		if leaderID != 0 {
-			for _, name := range n.leaderless.Reset() {
-				if err := operator.SetServerState(ctx, name, admin.ServerDead); err != nil {
-					n.config.Logger.Warn("the leader has not stored that a server is dead; declare it dead again", "server", name, "error", err)
+			for _, declaration := range n.leaderless.Reset() {
+				if err := forwardDeclaration(ctx, operator, declaration, leaderID == n.config.MemberID); err != nil {
+					n.config.Logger.Warn("the leader has not stored that a server is dead; declare it dead again if it is", "server", declaration.ServerName, "error", err)
 				}
 			}
 		}
@@ -42,6 +44,22 @@ func (n *node) forwardDeclarations(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// forwardDeclaration refuses one that a later command has overtaken. Another leader may have served for any time while this member was cut off.
+func forwardDeclaration(ctx context.Context, operator *admin.Client, declaration serverregistry.Declaration, isOwnTerm bool) error {
+	if !isOwnTerm {
+		status, err := operator.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, server := range status.DataServers {
+			if server.Name == declaration.ServerName && server.StateChangeCount > declaration.PolicyChangeCount && server.State != admin.ServerDead {
+				return fmt.Errorf("a later command has set its state to %s", server.State)
+			}
+		}
+	}
+	return operator.SetServerState(ctx, declaration.ServerName, admin.ServerDead)
 }
 
 // newLeaderClient returns a client of this member's operator port, which leads to the leader.

@@ -165,7 +165,7 @@ func Run(ctx context.Context, config Config) error {
 
 	runCtx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	n.leaderless, n.leaderlessServer = &serverregistry.Leaderless{Store: store, TLS: config.Key.ClientTLSConfig()}, newHTTPServer(runCtx, &n.config)
+	n.leaderless, n.leaderlessServer = &serverregistry.Leaderless{Store: store, TLS: config.Key.ClientTLSConfig(), Logger: config.Logger}, newHTTPServer(runCtx, &n.config)
 	tasks.Go(func() {
 		n.leaderlessServer.serveCalls(admin.NewLeaderlessHandler(operator.LeaderlessBackend{GetMembership: n.config.getMembership, Servers: n.leaderless}))
 	})

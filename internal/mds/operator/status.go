@@ -167,7 +167,7 @@ func describeServer(view *serverregistry.View) admin.DataServer {
 		state = admin.ServerMaintenance
 	}
 	return admin.DataServer{
-		Name: view.Name, State: state, IsOnline: view.State == recovery.ServerUp, FailureDomain: view.FailureDomain,
+		Name: view.Name, State: state, StateChangeCount: view.PolicyChangeCount, IsOnline: view.State == recovery.ServerUp, FailureDomain: view.FailureDomain,
 		NFSAddress: view.NFSAddress, ControlAddress: view.ControlAddress, Store: view.Store, Boot: view.Boot,
 		CapacityBytes: view.Health.CapacityBytes, FreeBytes: view.Health.FreeBytes, ObjectCount: view.Health.ObjectCount, LiveBytes: view.Health.LiveBytes,
 		LinkFault: view.LinkFault, IsSlow: view.HasSlowDisk || view.IsHung(), IsFull: view.IsFull, Version: view.Version, IsWitnessed: view.AreFlushesRecorded,

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -22,13 +23,21 @@ var ErrLeaderElected = errors.New("a leader has been elected meanwhile")
 // Leaderless stands in for the Registry on a member whose election waits for witnesses. It stores
 // nothing, because a new log entry would prevent the replay of theirs. It is safe for concurrent use.
 type Leaderless struct {
-	Store *metastore.Store
-	TLS   *tls.Config
+	Store  *metastore.Store
+	TLS    *tls.Config
+	Logger *slog.Logger
 
 	mutex sync.Mutex
 	// identityByName has the latest announcements.
 	identityByName map[string]control.Identity
-	deadNames      []string
+	declarations   []Declaration
+}
+
+// Declaration is one call of DeclareDead.
+type Declaration struct {
+	ServerName string
+	// PolicyChangeCount is the one that this member had applied. A higher one reveals a later command to another member.
+	PolicyChangeCount uint64
 }
 
 // loadViews returns the stored servers and the dedicated witnesses, all as down. It needs the mutex.
@@ -43,6 +52,7 @@ func (l *Leaderless) loadViews(ctx context.Context) (views []*View, _ error) {
 		views = append(views, &View{
 			Server: recovery.Server{FailureDomain: record.FailureDomain}, Store: record.Store, Name: record.Name,
 			NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress, Policy: record.Policy, IsReplaced: record.IsReplaced,
+			PolicyChangeCount: record.PolicyChangeCount,
 		})
 		return err
 	})
@@ -52,7 +62,8 @@ func (l *Leaderless) loadViews(ctx context.Context) (views []*View, _ error) {
 		}
 	}
 	for _, view := range views {
-		if view.State = recovery.ServerDown; slices.Contains(l.deadNames, view.Name) {
+		view.State = recovery.ServerDown
+		if slices.ContainsFunc(l.declarations, func(declaration Declaration) bool { return declaration.ServerName == view.Name }) {
 			view.Policy = PolicyDead
 		}
 		if identity, found := l.identityByName[view.Name]; found {
@@ -100,19 +111,26 @@ func (l *Leaderless) DeclareDead(ctx context.Context, name string) error {
 		return ErrLeaderElected
 	}
 	views, err := l.loadViews(ctx)
-	if err == nil && !slices.ContainsFunc(views, func(view *View) bool { return view.Name == name }) {
+	declaration, isKnown := Declaration{ServerName: name}, false
+	for _, view := range views {
+		if view.Name == name {
+			declaration.PolicyChangeCount, isKnown = max(declaration.PolicyChangeCount, view.PolicyChangeCount), true
+		}
+	}
+	if err == nil && !isKnown {
 		return fmt.Errorf("%w %q", ErrUnknownServer, name)
 	}
-	l.deadNames = append(l.deadNames, name)
+	l.declarations = append(l.declarations, declaration)
+	l.Logger.Info("a server is declared dead before the election", "server", name)
 	return l.resumeCampaign(ctx)
 }
 
-// Reset follows an election. It returns the arguments of DeclareDead, which the leader must store.
-func (l *Leaderless) Reset() (deadNames []string) {
+// Reset follows an election. It returns the declarations, which the leader must store.
+func (l *Leaderless) Reset() (declarations []Declaration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	deadNames, l.deadNames, l.identityByName = l.deadNames, nil, nil
-	return deadNames
+	declarations, l.declarations, l.identityByName = l.declarations, nil, nil
+	return declarations
 }
 
 // ProbeServers returns the stored servers and the dedicated witnesses. Those that answer now are up.

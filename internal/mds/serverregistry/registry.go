@@ -246,7 +246,9 @@ func (r *Registry) SetPolicy(name string, policy Policy) error {
 	}
 	for _, s := range r.servers.Load().list {
 		if s.view.Load().Name == name {
-			s.updateRecord(func(record *serverRecord) { record.Policy = policy })
+			s.updateRecord(func(record *serverRecord) {
+				record.Policy, record.PolicyChangeCount = policy, record.PolicyChangeCount+1
+			})
 			err = nil
 		}
 	}

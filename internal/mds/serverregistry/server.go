@@ -59,6 +59,8 @@ type serverRecord struct {
 	History     control.HistoryPosition
 	Role        confirmationRole
 	EarlierRuns earlierRuns
+	// PolicyChangeCount counts the calls of SetPolicy.
+	PolicyChangeCount uint64
 }
 
 // previousBootVersion is the first format version whose server records have a PreviousBoot.
@@ -105,6 +107,9 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 	if c.FormatVersion != 0 && c.FormatVersion < flushRecordVersion {
 		r.upgradeFlushRecord(earlierWitnesses, c.FormatVersion)
 	}
+	if c.HasMoreFields() {
+		xdr.Uint64(c, &r.PolicyChangeCount)
+	}
 }
 
 func loadServerRecords(leader *metastore.Leader) ([]serverRecord, error) {
@@ -124,6 +129,7 @@ type View struct {
 	Store                            object.StoreID
 	Name, NFSAddress, ControlAddress string
 	Policy                           Policy
+	PolicyChangeCount                uint64
 	IsReplaced, NeedsDomainScan      bool
 	// NeedsRollbackScan means that some files may not know of Server.RollbackEpoch,
 	// or that the objects which the old disk brought back are not yet collected.
@@ -249,7 +255,7 @@ func (s *server) publish() {
 		},
 		Store: record.Store, Name: record.Name,
 		NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress,
-		Policy: record.Policy, IsReplaced: record.IsReplaced, NeedsDomainScan: record.NeedsDomainScan,
+		Policy: record.Policy, PolicyChangeCount: record.PolicyChangeCount, IsReplaced: record.IsReplaced, NeedsDomainScan: record.NeedsDomainScan,
 		NeedsRollbackScan: record.ScannedRollbackEpoch < record.RollbackEpoch,
 		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk, mustConfirm: record.mustConfirm(),
 	}
