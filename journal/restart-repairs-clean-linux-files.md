@@ -9,6 +9,9 @@
 
 Until the comparison ends, the file counts as undecided, so locks, clones and snapshots wait for it as they did for the repair's choice of a source.
 
+**New bug.** Without evidence, such a file is in no stored queue. If its server was still connecting when the intent was loaded, and was admitted before the scheduler began to watch
+the servers, nothing planned it again. `TestInterruptedWriteThroughMDSIsRepairedDuringGrace` showed that in 3 of 3 runs. The scheduler now begins with one pass over the files in memory.
+
 **Rejected.** The finder suggested storing the CLOSE as `Intent.IsClosed`. The host may have a second open of that file, and other hosts' opens would then no longer end its hidden writes.
 The mark is therefore only in memory, and only decides that verdict.
 

@@ -42,20 +42,21 @@ func (s *Scheduler) logFailure(message string, err error) {
 
 // watchActiveFiles tells the files in memory of every change of a server, so
 // that a writer on a failed server is recalled without waiting for its timeout.
+// Its first pass covers the changes between the loading of the stored intents and Run.
 func (s *Scheduler) watchActiveFiles() {
-	for changed := s.Registry.Changed(); ; {
-		select {
-		case <-changed:
-		case <-s.ctx.Done():
-			return
-		}
-		changed = s.Registry.Changed()
+	for {
+		changed := s.Registry.Changed()
 		var observers sync.WaitGroup
 		for files := range slices.Chunk(s.Files.ListActiveFiles(), filesPerObserver) {
 			observers.Go(func() { s.observeServers(files) })
 		}
 		observers.Wait()
 		s.requestRescan()
+		select {
+		case <-changed:
+		case <-s.ctx.Done():
+			return
+		}
 	}
 }
 
