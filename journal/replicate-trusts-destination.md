@@ -54,3 +54,9 @@ A checkpoint still vouches without that listing, so a kill hides such a change (
 dominate a large run, and without checkpoints a first copy that is stopped each morning never ends. No ctime tells a change between the run's own call and its `stat` from that call.
 
 The cost is that listing and a `stat` of each written file; not measured.
+
+## Another replica after a kill
+
+New seeds of the random test failed in 7 of 12 runs, 5 of them with a false success. A killed run leaves the root's ctime above the recorded one, so any later ctime was accepted, also that
+of an older replica which `mv` had put at that path. A partial state's name now has the root's inode number (`operator/replicate-accepts-swapped-directory-after-kill`), and 16 new runs passed.
+Below the root, the ctime of a directory that a killed run may have changed still cannot show that it was renamed.

@@ -117,11 +117,15 @@ func (r *Run) prepareUpdate(ctx context.Context, prefix string, options Options)
 	if err != nil {
 		return err
 	}
+	root, err := r.destination.FileSystem.Lstat(ctx, r.destination.Path)
+	if err != nil {
+		return err
+	}
 	if r.obsolete, err = listStates(ctx, r.source, prefix); err != nil {
 		return err
 	}
 	states := selectStates(r.obsolete)
-	r.current = state{baseName: prefix + time.Now().UTC().Format(timeLayout), isPartial: true}
+	r.current = state{baseName: prefix + time.Now().UTC().Format(timeLayout), rootInode: r.destination.FileSystem.GetIdentity(root).Inode, isPartial: true}
 	checkpoints, err := listStates(ctx, r.source, checkpointPrefix+prefix)
 	if err != nil {
 		return err
@@ -133,7 +137,7 @@ func (r *Run) prepareUpdate(ctx context.Context, prefix string, options Options)
 				latest.verifiedTime = max(latest.verifiedTime, checkpoint.verifiedTime)
 			}
 		}
-		if latest.describesRoot(changeTime) {
+		if latest.describesRoot(r.current.rootInode, changeTime) {
 			r.current.verifiedTime = latest.verifiedTime
 		}
 	}
@@ -262,7 +266,7 @@ func (r *Run) Finish(ctx context.Context) (name string, err error) {
 			return "", err
 		}
 	}
-	r.current.isPartial = false
+	r.current.isPartial, r.current.rootInode = false, 0
 	if err := r.recordVerification(ctx); err != nil {
 		return "", err
 	}

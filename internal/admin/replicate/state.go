@@ -15,6 +15,8 @@ const (
 	timeLayout = "2006-01-02T150405.000Z"
 	// verifiedTimeSeparator precedes state.verifiedTime in a name.
 	verifiedTimeSeparator = "_"
+	// rootInodeSeparator precedes state.rootInode.
+	rootInodeSeparator = "@"
 	// skippedPathSeparator precedes state.skippedPathHash.
 	skippedPathSeparator = "+"
 	partialSuffix        = ".partial"
@@ -27,6 +29,8 @@ type state struct {
 	baseName string
 	// verifiedTime is the ctime that the destination's root had when all its files were last checked, or 0.
 	verifiedTime int64
+	// rootInode is the inode number of the destination's root for a partial state, or 0.
+	rootInode uint64
 	// skippedPathHash is the transfer.ReplicaPlan.HashSkippedPaths of the run, or 0.
 	skippedPathHash uint64
 	// isPartial means that the destination may have the snapshot in part.
@@ -38,6 +42,9 @@ func (s state) formatName() string {
 	if s.verifiedTime != 0 {
 		name = fmt.Sprint(name, verifiedTimeSeparator, s.verifiedTime)
 	}
+	if s.rootInode != 0 {
+		name += rootInodeSeparator + strconv.FormatUint(s.rootInode, 16)
+	}
 	if s.skippedPathHash != 0 {
 		name += skippedPathSeparator + strconv.FormatUint(s.skippedPathHash, 16)
 	}
@@ -47,10 +54,10 @@ func (s state) formatName() string {
 	return name
 }
 
-// describesRoot reports whether a root with changeTime is that of the destination which was
-// checked. Another disk, an older image of the same one and a restored cluster have other ctimes.
-func (s state) describesRoot(changeTime int64) bool {
-	return changeTime == s.verifiedTime || s.isPartial && changeTime > s.verifiedTime
+// describesRoot reports whether a root with inode and changeTime is that of the destination which was checked. Another disk, an older image
+// of the same one and a restored cluster have other ctimes. An interrupted run raises the ctime, and so does the rename of another replica to that path.
+func (s state) describesRoot(inode uint64, changeTime int64) bool {
+	return changeTime == s.verifiedTime || s.isPartial && inode == s.rootInode && changeTime > s.verifiedTime
 }
 
 // listStates returns the snapshots of tree whose names are those of a state with namePrefix, oldest first.
@@ -60,9 +67,11 @@ func listStates(ctx context.Context, tree Tree, namePrefix string) (states []sta
 		name, isPartial := strings.CutSuffix(string(snapshot.Name), partialSuffix)
 		name, hashText, _ := strings.Cut(name, skippedPathSeparator)
 		skippedPathHash, _ := strconv.ParseUint(hashText, 16, 64) // As for verifiedTime.
+		name, inodeText, _ := strings.Cut(name, rootInodeSeparator)
+		rootInode, _ := strconv.ParseUint(inodeText, 16, 64) // As for verifiedTime.
 		baseName, verifiedTimeText, _ := strings.Cut(name, verifiedTimeSeparator)
 		verifiedTime, _ := strconv.ParseInt(verifiedTimeText, 10, 64) // Any other text fails the comparison of the names.
-		parsed := state{snapshot, baseName, verifiedTime, skippedPathHash, isPartial}
+		parsed := state{snapshot, baseName, verifiedTime, rootInode, skippedPathHash, isPartial}
 		timeText, hasPrefix := strings.CutPrefix(baseName, namePrefix)
 		if _, timeErr := time.Parse(timeLayout, timeText); hasPrefix && timeErr == nil && parsed.formatName() == string(snapshot.Name) {
 			states = append(states, parsed)
