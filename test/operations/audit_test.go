@@ -102,7 +102,7 @@ func TestAuditLogRecordsGoClientsAndOperators(t *testing.T) {
 	backup := c.createBackup()
 	c.destroyMetadata()
 	c.restoreMetadata(backup)
-	require.Equal(t, []string{"audit enable /missing failed", "gap  unknown"}, c.summarizeAuditLog("--path", "/missing"))
+	require.Equal(t, []string{"audit enable /missing failed", "backup  ok", "gap  unknown"}, c.summarizeAuditLog("--path", "/missing"))
 	require.Equal(t, "Retention: 90 days. Audited trees: 1.\n/tree\n", c.runCommand("audit"))
 	c.requireFailure("expected 1s to", "audit", "retention", "0s")
 	c.runCommand("audit", "retention", "1s")
