@@ -45,8 +45,10 @@ type revoker struct {
 	memory     *sharedMemory
 	connection *fusedevice.Connection
 	dropTokens chan struct{}
-	// tasks includes the drops that sleep. The process cannot exit before they end.
+	// tasks holds the drops, also those that sleep. The process cannot exit before they end.
 	tasks sync.WaitGroup
+	// revocations holds the calls of revokeFile, which wait for no page that a READ has locked.
+	revocations sync.WaitGroup
 	// hasMountEnded gives each file ScopePagesAndSize, because no write or store can be saved any more.
 	hasMountEnded atomic.Bool
 }
@@ -68,12 +70,14 @@ func runGuard(device, memoryFile, input *os.File) error {
 			}
 		}
 	}()
+	var isMountStuck bool
 	for isMountRunning, wasWoken := true, true; isMountRunning; {
 		select {
 		case _, isMountRunning = <-wakeups:
 			wasWoken = true
 		case <-time.After(r.revokeExpired(wasWoken)):
-			wasWoken = false
+			wasWoken, isMountRunning = false, r.memory.getLeaseAge() < fileLeaseDuration || !isParentExiting()
+			isMountStuck = !isMountRunning
 		}
 	}
 	// The kernel would serve its pages for ever. Only the refusal of a READ unlocks a page.
@@ -81,6 +85,10 @@ func runGuard(device, memoryFile, input *os.File) error {
 	r.hasMountEnded.Store(true)
 	r.resumeRevocations()
 	r.revokeFiles(true)
+	r.revocations.Wait()
+	if isMountStuck {
+		_ = connection.Abort(memory.device.Load()) // Otherwise the mount stays until umount -f.
+	}
 	r.tasks.Wait()
 	return nil
 }
@@ -106,7 +114,7 @@ func (r *revoker) resumeRevocations() {
 			r.raiseSize(s, generation)
 		}
 		if phase >= phaseDropping {
-			r.tasks.Go(func() { r.revokeFile(s, generation, mayBeDirty) })
+			r.revocations.Go(func() { r.revokeFile(s, generation, mayBeDirty) })
 		}
 	})
 }
@@ -115,7 +123,7 @@ func (r *revoker) revokeFiles(includesArmed bool) {
 	mayBeDirty := r.newDirtyCheck()
 	r.memory.visitSlots(func(s *slot, generation uint64, phase slotPhase) {
 		if (phase == phaseExpired || phase == phaseArmed && includesArmed) && s.changePhase(generation, phase, phaseDropping) {
-			r.tasks.Go(func() { r.revokeFile(s, generation, mayBeDirty) })
+			r.revocations.Go(func() { r.revokeFile(s, generation, mayBeDirty) })
 		}
 	})
 }

@@ -37,6 +37,21 @@ func AdoptClone(device *os.File) (*Connection, error) {
 	return &Connection{device: device, raw: raw}, err
 }
 
+// Abort fails the requests that another process has read, too. device is that of the mount. It needs the file system fusectl.
+func (c *Connection) Abort(device uint64) error {
+	file, err := os.OpenFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", unix.Minor(device)), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	controlErr := c.raw.Control(func(descriptor uintptr) {
+		// After the end of this connection, its number can belong to another.
+		if !isDisconnected(descriptor) {
+			_, err = file.WriteString("1")
+		}
+	})
+	return errors.Join(err, controlErr, file.Close())
+}
+
 // RefuseRequests answers each request as an ended connection does, until the connection ends.
 func (c *Connection) RefuseRequests() {
 	buffer := make([]byte, maxWriteSize+requestOverhead)

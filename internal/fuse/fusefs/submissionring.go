@@ -81,8 +81,14 @@ func findReadRing(threadID uint32, rings []submissionRing) uint64 {
 	if slices.ContainsFunc(rings, func(ring submissionRing) bool { return slices.ContainsFunc(ring.entries, ringEntry.isOpaqueRead) }) {
 		return 0
 	}
+	statusByInode := readRingStatuses(threadID)
+	for inode, status := range statusByInode {
+		// The entries of a ring in the program's own memory are unknown.
+		if !status.isIdle() && !slices.ContainsFunc(rings, func(ring submissionRing) bool { return ring.inode == inode }) {
+			return 0
+		}
+	}
 	if len(rings) > 1 {
-		statusByInode := readRingStatuses(threadID)
 		rings = slices.DeleteFunc(slices.Clone(rings), func(ring submissionRing) bool { return statusByInode[ring.inode].isIdle() })
 	}
 	if len(rings) != 1 {
