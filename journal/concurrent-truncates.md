@@ -28,3 +28,13 @@ Taking the announcement's lock for every truncate was not built, because a Linux
 **Test.** `TestTruncateIsAnnouncedToMountThatOpensDuringIt`. The mount's part has no test of its own.
 
 **Cost.** Such an open waits for one attempt of the truncate. That was not measured.
+
+## Readers failed beside a local resize
+
+**Found by** the same record: three SIGBUS and one short transfer in ten seeds. A fill had failed with `EINTR` twice in a row. That is also a possible cause of the one
+[`EFAULT` after a cutoff](promise-check.md#at-e9bb39dd-and-08078729). A build that logged each such error showed two causes:
+
+| Cause | Fix | Test |
+|---|---|---|
+| Beside a drop, a fill gave way to every SETATTR, although a truncate needs no drop before its reply. The drop above made that three times as frequent. | It waits for a truncate, for up to 10 s. | None is deterministic. The same loads had 18 such errors in three runs before, and none after. |
+| The first `fallocate` of a file that was only mapped began with the size from before another host's truncate, which the kernel then cannot lower. | Its GETXATTR lowers the size, like that of a first write. | `client/first-fallocate-fails-readers` |

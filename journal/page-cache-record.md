@@ -3,3 +3,5 @@
 **Problem.** The checker's mounts use no mapping, and it neither pauses nor cuts them off. [`test/pagecache`](../test/pagecache/check.py) does.
 
 Its first runs found [truncated bytes on a truncating host](concurrent-truncates.md). It is not in CI, because its excuses depend on the times of the faults.
+
+Seeds 101 to 110 then found [failed reads](concurrent-truncates.md#readers-failed-beside-a-local-resize) in two runs, and [old bytes after an eviction](evicted-writer-skips-push.md) in one of them.
