@@ -11,4 +11,14 @@
 
 The write can still fail if the next grant takes over 5 s, or other writers extend the same file into the reserved bytes. A writer that was cut off just after returning its layout is not covered.
 
-The reservation is not stored, which would need a new format, so an MDS restart ends it. `TestUnsavedWriteLosesItsQuotaAfterOtherWriterAndRestart` now has that restart, and remains an expected failure.
+## Through a restart
+
+The reservation was only in memory, so an MDS restart ended it. The latest one of each file is now stored, and is removed when it ends. A new term restores it for as long as its client is in grace,
+and for 5 s after a reclaim that states unsaved writes.
+
+Storing it with the revocation itself was rejected: not every revoked writer keeps a reservation, and one that the next term restored although others had used its bytes would exceed the limit.
+A restart in the moment between the two records therefore still ends it, as does the revocation of a second writer of that file before the restart.
+
+The case "other writer, then restarts" of `TestRevokedWriterKeepsAcceptedWritesInQuota` replaces the test that required the error, and failed before.
+
+**Cost.** Each file's record has 4 more bytes. After a restart, a request that needs those bytes waits for that client's reclaim, or the end of its grace.

@@ -124,23 +124,3 @@ func TestDeletedFileIsStaleAfterLeaseExpiryAndReturnOfDeadServers(t *testing.T) 
 	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
 	require.ErrorIs(t, err, syscall.ESTALE)
 }
-
-// See journal/cutoff-loses-quota-reservation.md.
-func TestUnsavedWriteLosesItsQuotaAfterOtherWriterAndRestart(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2})
-	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(kibibyte))}))
-	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
-	writer.saveString("saved")
-	writer.Block(c.MDSAddresses()...)
-	c.overwriteLog(c.client, "S", 0)
-	writer.writeString("A")
-	c.WaitUntilVerified()
-	c.applyToNodes(c.KillNode, "mds0")
-	c.startNodes("mds0")
-	other := generateData(1, kibibyte-len("saved"))
-	c.saveFiles(contentByPath{"other": other})
-	writer.Restore(c.MDSAddresses()...)
-	require.ErrorIs(t, writer.Close(), syscall.EDQUOT)
-	c.requireIntact(contentByPath{"log": []byte("Saved"), "other": other})
-}

@@ -30,6 +30,13 @@ func TestRevokedWriterKeepsAcceptedWritesInQuota(t *testing.T) {
 	t.Parallel()
 	for name, revokeWriter := range map[string]func(*cluster){
 		"other writer": func(c *cluster) { c.overwriteLog(c.client, "s", 0) },
+		"other writer, then restarts": func(c *cluster) {
+			c.overwriteLog(c.client, "s", 0)
+			for range 2 {
+				harness.WaitUntil(c.t, "the file is clean", func() bool { return c.ExplainFile("log").State == "clean" })
+				c.RestartMDS()
+			}
+		},
 		"repair": func(c *cluster) {
 			c.destroyDataServer(c.listMirrorServers("log")[0])
 			harness.WaitUntil(c.t, "the file is repaired", func() bool { return c.ExplainFile("log").State == "clean" })
@@ -56,7 +63,15 @@ func TestRevokedWriterKeepsAcceptedWritesInQuota(t *testing.T) {
 func TestRevokedReservationEndsBeforeLease(t *testing.T) {
 	t.Parallel()
 	for name, endReservation := range map[string]func(*cluster, *logWriter){
-		"return":   func(c *cluster, writer *logWriter) { writer.Restore(c.MDSAddresses()...) },
+		"return": func(c *cluster, writer *logWriter) { writer.Restore(c.MDSAddresses()...) },
+		"restart, then return": func(c *cluster, writer *logWriter) {
+			c.RestartMDS()
+			writer.Restore(c.MDSAddresses()...)
+		},
+		"restart, then eviction": func(c *cluster, _ *logWriter) {
+			c.RestartMDS()
+			require.NoError(c.t, c.Admin().EvictClient(c.newContext(), "writer"))
+		},
 		"eviction": func(c *cluster, _ *logWriter) { require.NoError(c.t, c.Admin().EvictClient(c.newContext(), "writer")) },
 		"truncate": func(c *cluster, _ *logWriter) { require.NoError(c.t, c.client.Truncate(c.newContext(), "log", 1)) },
 	} {

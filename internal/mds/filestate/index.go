@@ -38,7 +38,7 @@ func (p Priority) isRepair() bool { return p == PriorityLastCopy || p == Priorit
 
 func makeIndexState(record *recovery.Record, priority Priority, size uint64) indexState {
 	state := indexState{holder: record.Intent.Client, priority: priority, hasExtras: len(record.Extras) > 0}
-	state.hasSizeLimit = !record.HasIntent() && record.GetSizeLimit() != 0
+	state.hasSizeLimit = !record.HasIntent() && (record.GetSizeLimit() != 0 || record.RevokedSizeLimit.Client != 0)
 	if priority.isRepair() {
 		state.repairBytes = size
 	}

@@ -44,7 +44,10 @@ func (m *Manager) ReclaimOpen(client clientstate.Key, file object.FileID) {
 
 // RecordUnsavedWrites follows the reclaim of an open whose client has unsaved writes to file.
 func (m *Manager) RecordUnsavedWrites(client clientstate.Key, file object.FileID) {
-	m.notifyFile(file, func(entry *filestate.Entry) { entry.File.RecordUnsavedWrites(client) })
+	m.notifyFile(file, func(entry *filestate.Entry) {
+		entry.File.RecordUnsavedWrites(client)
+		m.reclaimRevokedReservation(entry, client)
+	})
 }
 
 // RecordRefusedClose records a CLOSE that client has sent on a lost session.

@@ -8,10 +8,12 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
 
 // A cut-off Go client does not know of its revocation, and accepts writes up to its size limit until its lease ends.
 // The file's reservation therefore lasts as long as that layout. This only postpones a release, so it exceeds no limit.
+// The latest such reservation of a file is stored. After a restart it lasts for its client's grace period.
 
 // nextGrantTimeout is how long a revoked reservation outlasts its layout, so that its client can get the next one.
 const nextGrantTimeout = 5 * time.Second
@@ -25,11 +27,39 @@ func (m *Manager) retainReservation(entry *filestate.Entry, client clientstate.K
 	}
 	if reservedSize, successorLimit := m.Namespace.GetReservedSize(entry.File.ID); reservedSize != namespace.NoSizeLimit {
 		sizeLimit := min(reservedSize, cmp.Or(grantedSize, reservedSize))
-		if entry.RevokedReservations == nil {
-			entry.RevokedReservations = map[clientstate.Key]layoutstate.RevokedReservation{}
-		}
-		entry.RevokedReservations[client] = layoutstate.RevokedReservation{Epoch: absent.GrantEpoch, SizeLimit: sizeLimit, SuccessorLimit: min(sizeLimit, successorLimit)}
+		addRevokedReservation(entry, client, layoutstate.RevokedReservation{Epoch: absent.GrantEpoch, SizeLimit: sizeLimit, SuccessorLimit: min(sizeLimit, successorLimit)})
+		// The effects of the revocation have been submitted already.
+		m.StartTask(entry, func() {
+			if revoked, isFound := entry.RevokedReservations[client]; isFound && !entry.File.IsHeldBy(client) {
+				entry.File.SetRevokedSizeLimit(recovery.RevokedSizeLimit{Client: client, Epoch: revoked.Epoch, SizeLimit: revoked.SizeLimit})
+			}
+		})
 	}
+}
+
+// getInheritedSizeLimit returns that of the stored reservation while its client is in grace, and otherwise zero.
+func (m *Manager) getInheritedSizeLimit(entry *filestate.Entry) uint64 {
+	stored := entry.File.RevokedSizeLimit
+	if entry.IsDeleted() || stored.Epoch <= entry.File.Succession.TruncateEpoch || !m.Sessions.IsInGrace(stored.Client) {
+		return 0
+	}
+	return stored.SizeLimit
+}
+
+// reclaimRevokedReservation keeps the stored reservation of a client that has unsaved writes until it can get its next grant.
+func (m *Manager) reclaimRevokedReservation(entry *filestate.Entry, client clientstate.Key) {
+	if stored := entry.File.RevokedSizeLimit; stored.Client == client && m.getInheritedSizeLimit(entry) != 0 {
+		m.restoreReservation(entry) // restoreRemainingReservations may reach the file only after that client's grace.
+		addRevokedReservation(entry, client, layoutstate.RevokedReservation{Epoch: stored.Epoch, SizeLimit: stored.SizeLimit})
+		m.expireRevokedReservation(entry, client)
+	}
+}
+
+func addRevokedReservation(entry *filestate.Entry, client clientstate.Key, revoked layoutstate.RevokedReservation) {
+	if entry.RevokedReservations == nil {
+		entry.RevokedReservations = map[clientstate.Key]layoutstate.RevokedReservation{}
+	}
+	entry.RevokedReservations[client] = revoked
 }
 
 // getGrantedSize returns the size limit that client may still be using, or zero. The rest of the file's reservation is another writer's.
@@ -47,6 +77,7 @@ func (m *Manager) expireRevokedReservation(entry *filestate.Entry, client client
 		m.ScheduleTask(entry, nextGrantTimeout, func() {
 			if entry.RevokedReservations[client] == revoked {
 				delete(entry.RevokedReservations, client)
+				entry.File.ClearRevokedSizeLimit(client)
 			}
 		})
 	}
@@ -61,5 +92,5 @@ func (m *Manager) pruneRevokedReservations(entry *filestate.Entry) (sizeLimit, s
 			sizeLimit, successorLimit = max(sizeLimit, revoked.SizeLimit), max(successorLimit, revoked.SuccessorLimit)
 		}
 	}
-	return sizeLimit, successorLimit
+	return max(sizeLimit, m.getInheritedSizeLimit(entry)), successorLimit
 }

@@ -53,7 +53,7 @@ func getAcceptedSize(file *recovery.File, client clientstate.Key, desiredSize ui
 }
 
 func (m *Manager) restoreReservation(entry *filestate.Entry) {
-	m.Namespace.RestoreReservation(entry.File.ID, entry.File.GetSizeLimit())
+	m.Namespace.RestoreReservation(entry.File.ID, max(entry.File.GetSizeLimit(), m.getInheritedSizeLimit(entry)))
 }
 
 // releaseEndedReservation ends the reservation of a file without a size limit. Linux commits no flush
@@ -73,7 +73,11 @@ func (m *Manager) releaseEndedReservation(entry *filestate.Entry) {
 // restoreRemainingReservations follows the restoration of those of the stored intents, and admits new ones.
 func (m *Manager) restoreRemainingReservations() {
 	err := m.Files.ScanFilesWithSizeLimit(func(file object.FileID) bool {
-		m.notifyFile(file, m.restoreReservation)
+		m.notifyFile(file, func(entry *filestate.Entry) {
+			if m.restoreReservation(entry); m.getInheritedSizeLimit(entry) == 0 && len(entry.RevokedReservations) == 0 {
+				entry.File.SetRevokedSizeLimit(recovery.RevokedSizeLimit{})
+			}
+		})
 		return m.ctx.Err() == nil
 	})
 	if err != nil && m.ctx.Err() == nil {

@@ -39,6 +39,9 @@ const fencedWritesVersion = 10
 // expectedWriterVersion is the first one with Record.isWriterExpectedBack.
 const expectedWriterVersion = 11
 
+// revokedLimitVersion is the first one with Record.RevokedSizeLimit.
+const revokedLimitVersion = 12
+
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
@@ -120,6 +123,19 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	}
 	if r.InterruptedWriter != 0 && (c.FormatVersion == 0 || c.FormatVersion >= expectedWriterVersion) {
 		xdr.Bool(c, &r.isWriterExpectedBack)
+	}
+	if c.FormatVersion == 0 || c.FormatVersion >= revokedLimitVersion {
+		r.RevokedSizeLimit.CodeXDR(c)
+	}
+}
+
+// CodeXDR implements xdr.Value.
+func (l *RevokedSizeLimit) CodeXDR(c *xdr.Codec) {
+	isSet := l.Client != 0
+	if xdr.Bool(c, &isSet); isSet {
+		xdr.Uint64(c, &l.Client)
+		xdr.Uint64(c, &l.Epoch)
+		xdr.Uint64(c, &l.SizeLimit)
 	}
 }
 

@@ -41,6 +41,21 @@ func (q *grantQueue) SetSizeLimit(sizeLimit uint64) {
 	}
 }
 
+// SetRevokedSizeLimit replaces Record.RevokedSizeLimit.
+func (q *grantQueue) SetRevokedSizeLimit(limit RevokedSizeLimit) {
+	if q.RevokedSizeLimit != limit {
+		q.RevokedSizeLimit = limit
+		q.markChanged()
+	}
+}
+
+// ClearRevokedSizeLimit removes Record.RevokedSizeLimit if it is that of client.
+func (q *grantQueue) ClearRevokedSizeLimit(client clientstate.Key) {
+	if q.RevokedSizeLimit.Client == client {
+		q.SetRevokedSizeLimit(RevokedSizeLimit{})
+	}
+}
+
 // ReclaimOpen records that client reclaimed an open for writing. The verdict
 // waits for CompleteReclaim, because an error report may follow.
 func (q *grantQueue) ReclaimOpen(client clientstate.Key) {

@@ -109,6 +109,7 @@ func (q *grantQueue) recordHolder(intent Intent, previousEpoch object.Epoch) {
 		}
 	}
 	q.recordWriter(intent.Client, previousEpoch)
+	q.ClearRevokedSizeLimit(intent.Client)
 	if !intent.UsesWriteBack && intent.Client != ServerWriter {
 		q.AbsentWriter = AbsentWriter{}
 	}

@@ -29,6 +29,7 @@ type Record struct {
 	Succession          Succession
 	AbsentWriter        AbsentWriter
 	earlierAbsentWriter earlierAbsentWriter
+	RevokedSizeLimit    RevokedSizeLimit
 	PendingAppend       PendingAppend
 	// sizeLimit outlasts the intent, because the size can yet come to cover its writes; see GetSizeLimit.
 	sizeLimit uint64
@@ -58,6 +59,13 @@ type Record struct {
 	Length  uint64
 	Digest  object.Digest
 	History []Event
+}
+
+// RevokedSizeLimit is the size limit of the revoked grant with Epoch, whose bytes are still reserved for Client. It is zero if there is none.
+type RevokedSizeLimit struct {
+	Client    clientstate.Key
+	Epoch     object.Epoch
+	SizeLimit uint64
 }
 
 // HasIntent reports whether any client may be writing to the mirrors.
