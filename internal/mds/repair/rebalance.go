@@ -1,12 +1,10 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -134,23 +132,6 @@ func (s *Scheduler) measureLoads() (loads []*serverLoad) {
 	return loads
 }
 
-// moveExcess relocates files of source until it is at its share. It yields to other repairs.
-func (s *Scheduler) moveExcess(ctx context.Context, source *serverLoad, loads []*serverLoad) error {
-	var updateErr error
-	var checkedVersion uint64
-	scanErr := s.Files.ScanStore(source.store, func(id object.FileID) bool {
-		for ctx.Err() == nil && (s.isBacklogLong() || s.hasUnqueuedFilesAtRisk(&checkedVersion)) {
-			s.waitForCheck(nil)
-		}
-		if ctx.Err() != nil {
-			return false
-		}
-		updateErr = s.updateFile(id, func(entry *filestate.Entry) { s.moveFile(entry, source, loads) })
-		return updateErr == nil && source.excessBytes > 0
-	})
-	return cmp.Or(scanErr, updateErr)
-}
-
 func (s *Scheduler) isBacklogLong() bool {
 	counts := s.Files.GetCounts()
 	isLong := counts.LastCopies > 0 || counts.PendingRepairs >= maxRebalanceFileCount || counts.RepairBytes >= maxRebalanceBytes
@@ -181,36 +162,4 @@ func (s *Scheduler) hasRunnableRepairs() bool {
 	}
 	rate := s.GetRate()
 	return rate.BytesPerSecond > 0 || rate.FilesPerSecond > 0
-}
-
-// moveFile moves a mirror to the emptiest server that can take it. The target
-// never ends up with more excess than the source, so no move is undone.
-func (s *Scheduler) moveFile(entry *filestate.Entry, source *serverLoad, loads []*serverLoad) {
-	inode, err := s.Namespace.GetInode(entry.File.ID)
-	if err != nil {
-		return
-	}
-	// The loads count no holes.
-	length, size := min(entry.File.Length, inode.GetSpaceUsed()), float64(inode.GetSpaceUsed())
-	slices.SortFunc(loads, func(a, b *serverLoad) int { return cmp.Compare(a.excessBytes, b.excessBytes) })
-	for _, target := range loads {
-		if length == 0 || target.excessBytes >= 0 || target.excessBytes+size > source.excessBytes-size {
-			return
-		}
-		var avoided []object.StoreID
-		for _, view := range s.Registry.ListViews() {
-			if view.Store != target.store {
-				avoided = append(avoided, view.Store)
-			}
-		}
-		if entry.File.RelocateVerified(source.store, avoided) {
-			source.excessBytes, target.excessBytes = source.excessBytes-size, target.excessBytes+size
-			s.Schedule(entry)
-			s.rebalancer.mutex.Lock()
-			s.rebalancer.status.MovedCount++
-			s.rebalancer.status.MovedBytes += length
-			s.rebalancer.mutex.Unlock()
-			return
-		}
-	}
 }

@@ -1,0 +1,14 @@
+# A rebalance duplicated the blocks of snapshots
+
+**Found by** the independent test of the data path.
+
+**Symptom.** With 12 snapshots of 30 files, a rebalance filled the new servers, freed nothing, and reported success.
+
+**Cause.** It moved single files, and counted the whole size of each as freed. The other members of its family kept the blocks.
+
+**Fix.** The source names each object's family, by the call that the purge of the trash uses. Files without a family move first. A family then moves to one target, and counts with
+the bytes that its source frees. It stays if the members that cannot move, such as one that is being written, would keep half of them.
+
+**Cost.** One call for each 256 files, and one or more for each family. The MDS holds the family members of one server in memory. Not measured.
+
+**Test.** `ds/rebalance-duplicates-snapshots` was the expected failure. It now also limits the total, and went from 121, 121, 0 and 0 MiB to 60 on each server.
