@@ -82,6 +82,9 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 			IsComplete: fence.IsComplete,
 			Undo:       fence.Undo, CloneSource: fence.CloneSource,
 		}
+		if fence.LinuxGrantEpoch != 0 {
+			fences[index].GetSyncedLength = func() uint64 { return s.flushes.getSyncedLength(flushKey{fence.CloneSource, fence.LinuxGrantEpoch}) }
+		}
 	}
 	infos, err := s.store.Fence(fences)
 	if err != nil {

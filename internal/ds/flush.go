@@ -108,6 +108,12 @@ func (t *flushTable) updateFlush(key flushKey, update func(*flush)) {
 	update(f)
 }
 
+// getSyncedLength returns zero if no Linux host is known to have written under key.
+func (t *flushTable) getSyncedLength(key flushKey) (length uint64) {
+	t.updateFlush(key, func(f *flush) { length = f.state.SyncedLength })
+	return length
+}
+
 // beginWrite returns errWriteFailed if the write must not be stored. endWrite follows in either case.
 func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle, calls *callSequence, getInfo func(object.ID) (objectstore.Info, error)) (err error) {
 	policy, isLinuxWriter := object.ParseFlushUser(request.Credential.UID)

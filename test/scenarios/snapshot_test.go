@@ -1,7 +1,9 @@
 package scenarios
 
 import (
+	"encoding/binary"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +51,39 @@ func TestSnapshotOmitsTheHolesOfAFlushThroughTheMetadataServer(t *testing.T) {
 	file.CommitThroughMDS()
 	c.createSnapshot("after")
 	c.requireReadable(contentByPath{"/.snapshot/during/file": content[:4096], "/.snapshot/after/file": content})
+}
+
+// The host saves a record, and only then counts it in the header. Neither flush needs a commit.
+func TestSnapshotHasEachLinuxFlushThatPrecedesItsLastWrite(t *testing.T) {
+	t.Parallel()
+	const recordLength, snapshotCount = 4096, 30
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	file := c.NewScriptedLinuxClient("host").CreateFile("file", make([]byte, recordLength))
+	flush := func(offset uint64, data []byte) {
+		for _, mirror := range file.Mirrors {
+			c.WriteAsLinux(mirror, offset, data)
+		}
+		finishLinuxFlush(c.Cluster, file)
+	}
+	results := make(chan error, 1)
+	go func() {
+		var err error
+		for index := 0; index < snapshotCount && err == nil; index++ {
+			_, err = admin.CreateSnapshot(c.newContext(), c.Admin(), "/", strconv.Itoa(index))
+		}
+		results <- err
+	}()
+	for recordCount := uint64(1); len(results) == 0; recordCount++ {
+		flush(recordCount*recordLength, generateData(1, recordLength))
+		flush(0, binary.BigEndian.AppendUint64(nil, recordCount))
+	}
+	require.NoError(t, <-results)
+	for index := range snapshotCount {
+		content, err := c.client.ReadFile(c.newContext(), "/.snapshot/"+strconv.Itoa(index)+"/file")
+		require.NoError(t, err)
+		require.Zero(t, len(content)%recordLength)
+		require.Less(t, binary.BigEndian.Uint64(content), uint64(len(content)/recordLength), "snapshot %d lacks a record that its header counts", index)
+	}
 }
 
 func TestInterruptedSnapshotCreationLeavesNothing(t *testing.T) {

@@ -26,6 +26,9 @@ func (s *Store) applyCloneFence(fence Fence) (Info, error) {
 	// A full store still clones, because a deletion or a truncate can depend on it.
 	hasRoom := source.entry.summary.dataCount/pageBlocks*linkedPageBytes < s.space.getTotals().undoBytes
 	if isNewTarget && isCurrent && hasRoom && source.entry.header.Presence != fencing.Deleted {
+		if fence.GetSyncedLength != nil {
+			fence.TruncateLength = max(fence.TruncateLength, fence.GetSyncedLength())
+		}
 		if err = target.linkAllPages(&source); err == nil {
 			err = target.applyFence(fence)
 		}

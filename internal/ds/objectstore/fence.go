@@ -27,6 +27,8 @@ type Fence struct {
 	Undo *object.Undo
 	// CloneSource is that of object.Fence.
 	CloneSource object.ID
+	// GetSyncedLength, unless it is nil, returns the minimum TruncateLength of a clone. It runs while the source is locked.
+	GetSyncedLength func() uint64
 }
 
 // Fence applies the fences in order, makes them and all earlier changes

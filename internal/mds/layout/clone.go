@@ -229,6 +229,9 @@ func (c *fileClone) publishContent(target *filestate.Entry) (err error) {
 	if err != nil {
 		return err
 	}
+	if c.outcome.MinimumSize > c.sourceInode.Size {
+		c.sourceInode.RaiseDataEnd(c.outcome.MinimumSize)
+	}
 	_, err = c.Files.UpdateInode(target, c.hook, func(inode *namespace.Inode) error {
 		if err := c.change(inode); err != nil {
 			return err

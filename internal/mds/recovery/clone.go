@@ -40,6 +40,8 @@ type ClonePlan struct {
 	epoch    object.Epoch
 	// omitsBlockSource means that a mirror outside sources may supply the blocks that are damaged on all of them.
 	omitsBlockSource bool
+	// linuxGrantEpoch is that of a Linux host's intent, or zero. Its saved appends can follow size until the moment of the clone.
+	linuxGrantEpoch object.Epoch
 }
 
 // PlanClone returns the plan for a clone of the first size bytes of the file.
@@ -56,6 +58,9 @@ func (t *mirrorTrust) PlanClone(size uint64) (ClonePlan, error) {
 		t.findMirror(func(mirror *Mirror) bool { return t.getServer(mirror).State == ServerConnecting }) != nil,
 		t.findMirror(func(mirror *Mirror) bool { return mirror.hasTruncate() && t.Evidence == 0 }) != nil:
 		return plan, ErrMustWait
+	}
+	if t.Intent.SavesWithoutCommit {
+		plan.linuxGrantEpoch = t.GrantEpoch
 	}
 	if size > 0 {
 		plan.sources, plan.omitsBlockSource = t.locateAll(sources), t.MayHealDamage()
@@ -108,7 +113,10 @@ func (p ClonePlan) ListFences(staged []Location) (fences []Fence) {
 	for _, source := range p.sources {
 		index := slices.IndexFunc(staged, func(target Location) bool { return target.Store == source.Store && target.Boot == source.Boot })
 		if index >= 0 {
-			fence := object.Fence{Object: staged[index].Object, Epoch: p.epoch, TruncateLength: p.size, IsComplete: true, CloneSource: source.Object}
+			fence := object.Fence{
+				Object: staged[index].Object, Epoch: p.epoch, TruncateLength: p.size, IsComplete: true,
+				CloneSource: source.Object, LinuxGrantEpoch: p.linuxGrantEpoch,
+			}
 			fences = append(fences, Fence{Fence: fence, Store: source.Store, Boot: source.Boot})
 		}
 	}
@@ -133,6 +141,8 @@ type CloneOutcome struct {
 	content *object.Status
 	// omitsBlockSource means that a mirror of the source has no clone. No repair of the target can take damaged blocks from it.
 	omitsBlockSource bool
+	// MinimumSize exceeds the size of the plan if a Linux host has saved an append since.
+	MinimumSize uint64
 }
 
 // EvaluateClone returns ErrCloneFailed unless fences have made identical objects in minCopyCount failure domains.
@@ -148,7 +158,7 @@ func (f *File) EvaluateClone(plan ClonePlan, fences []Fence, results []FenceResu
 			outcome.content = &status
 		}
 		if outcome.content != nil && status.HasSameContent(*outcome.content) {
-			outcome.complete = append(outcome.complete, clone)
+			outcome.complete, outcome.MinimumSize = append(outcome.complete, clone), status.Length
 		}
 	}
 	outcome.omitsBlockSource = plan.omitsBlockSource || len(outcome.clones) < len(plan.sources)

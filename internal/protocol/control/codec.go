@@ -173,6 +173,7 @@ func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
 	if c.HasMoreFields() {
 		for index := range v.Fences {
 			xdr.Bool(c, &v.Fences[index].ListsWrites)
+			xdr.Uint64(c, &v.Fences[index].LinuxGrantEpoch)
 			if undo := v.Fences[index].Undo; undo != nil {
 				CodeWriteRecords(c, &undo.FencedWrites)
 			}

@@ -36,6 +36,9 @@ type Fence struct {
 	CloneSource ID
 	// ListsWrites asks for the latest client writes of the object, which the fence makes it forget.
 	ListsWrites bool
+	// LinuxGrantEpoch, unless it is zero, raises the TruncateLength of a clone to the length that a Linux host has synced on CloneSource under
+	// that grant. Its flushes need no commit, so the MDS may not know of the latest, while the clone has the overwrites that followed it.
+	LinuxGrantEpoch Epoch
 }
 
 // Undo removes the writes of a revoked writer from an object.
