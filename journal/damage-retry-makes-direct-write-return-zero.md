@@ -13,5 +13,8 @@ for a direct write that a recall interrupts.
 `TestRepairResumesWhileLinuxOverwritesDamage` is the expected failure. Reading the source's damage count without a recall was not tried,
 for lack of time.
 
+**Later.** The periodic scan now asks the source for its count of damaged blocks, by a status query that refuses no write. It recalls the layout only once that is zero.
+`TestRepairResumesOnceLinuxHasOverwrittenDamage` failed before on real processes, and the expected failure is strict.
+
 **Tests.** `linux/damage-retry-makes-direct-write-return-zero` failed 1 of 1 runs before, in which 9 of 3034 writes returned 0, and passed
 3 of 3 after. `TestDamageRetryRecallsNoLinuxWriter` has the rule.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -103,4 +104,32 @@ func TestMirrorsWithUnreadDamageInDifferentBlocksRepairEachOther(t *testing.T) {
 	c.requireDamagedBlock("ds1", "file", mebibyte)
 	harness.WaitUntil(t, "all damaged blocks are copied", func() bool { return c.ReadEvents().SumCopiedBytes() == 8*object.BlockSize })
 	c.requireIntact(files)
+}
+
+func TestRepairResumesOnceLinuxHasOverwrittenDamage(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	files := contentByPath{"file": generateData(1, 64*object.BlockSize)}
+	c.saveFiles(files)
+	c.WaitUntilVerified()
+	for _, server := range []string{"ds0", "ds1"} {
+		c.corruptBlock(server, files["file"][:object.BlockSize])
+	}
+	for _, server := range []string{"ds0", "ds1"} {
+		c.requireDamagedBlock(server, "file", 0)
+	}
+	harness.WaitUntil(t, "the repair is blocked", func() bool { return len(c.GetStatus().BlockedRepairs) > 0 })
+	writer := c.NewScriptedLinuxClient("writer").OpenFile("file")
+	writer.GetLayout()
+	for _, mirror := range writer.Mirrors {
+		c.WriteAsLinux(mirror, 0, files["file"][:object.BlockSize])
+	}
+	finishLinuxFlush(c.Cluster, writer)
+	// The queue of blocked repairs is scanned once a minute.
+	for deadline := time.Now().Add(4 * time.Minute); !writer.IsLayoutRecalled(); time.Sleep(time.Second) {
+		require.True(t, time.Now().Before(deadline), "the repair stays blocked")
+	}
+	writer.ReturnLayout()
+	harness.WaitUntil(t, "the repair has ended", func() bool { return c.ExplainFile("file").State == "clean" })
+	c.RequireMirrors(c.ExplainFile("file").File, files["file"])
 }

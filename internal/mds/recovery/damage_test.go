@@ -90,8 +90,17 @@ func TestDamageRetryRecallsNoLinuxWriter(t *testing.T) {
 
 func TestRepairResumesWhileLinuxOverwritesDamage(t *testing.T) {
 	f := newFileWithDamageOverwrittenByLinux(t)
-	require.True(t, f.isStalled(), "the known issue has changed; update this test and the README")
-	t.Skip("known issue: a repair stays blocked by overwritten damage until the Linux host returns its layout")
+	queries := f.FindDamageQuery()
+	require.Len(t, queries, 1)
+	f.ApplyDamageQuery(queries[0], FenceResult{Status: object.Status{DamagedBlockCount: 1}})
+	require.Zero(t, f.planPastWaits())
+	require.Empty(t, f.FindDamageQuery())
+
+	f.now = f.now.Add(minDamageRetryDelay)
+	f.ApplyDamageQuery(f.FindDamageQuery()[0], FenceResult{Status: f.statuses[storeA]})
+	require.Equal(t, BlockedByRecall, f.planPastWaits().Blocker.Cause)
+	f.ReturnIntent(writer)
+	f.requireRepairedOn(storeA, storeC)
 }
 
 func TestUnreachableSourceOfOpenFileIsReplaced(t *testing.T) {

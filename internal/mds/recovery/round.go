@@ -55,6 +55,9 @@ type repairRound struct {
 	hasFailedOverlay bool
 	// stalledVersion is the registry version at which the repair ran out of work, or zero.
 	stalledVersion uint64
+	// damageQueryTime is that of the latest FindDamageQuery with a result. isDamageOverwritten means that the source then had no damaged block.
+	damageQueryTime     time.Time
+	isDamageOverwritten bool
 	// notBefore postpones the next verification, or the retry of a failed call.
 	notBefore time.Time
 }

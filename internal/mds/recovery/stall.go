@@ -37,9 +37,26 @@ func (p *repairPlanner) isStalled() bool {
 func (p *repairPlanner) isDamageRetryDue() bool {
 	source := p.findMirrorBySerial(p.Source)
 	delay := minDamageRetryDelay + time.Duration(p.placer.dataBytes/damageRetryBytesPerSecond)*time.Second
-	// A recall can make a direct write of Linux 6.1 return 0, so a Linux host keeps its layout.
-	canRecall := p.grants.holder.state == holderActive && !p.Intent.SavesWithoutCommit
-	return canRecall && source != nil && source.isDamageReported && p.environment.Now().Sub(p.grants.holder.grantTime) >= delay
+	// A recall can make a direct write of Linux 6.1 return 0, so a Linux host keeps its layout while the damage lasts.
+	isDue := p.round.isDamageOverwritten || !p.Intent.SavesWithoutCommit && p.environment.Now().Sub(p.grants.holder.grantTime) >= delay
+	return isDue && p.grants.holder.state == holderActive && source != nil && source.isDamageReported
+}
+
+// FindDamageQuery returns the status query that tells, without a recall, whether a Linux host has replaced the damaged blocks of the source.
+func (p *repairPlanner) FindDamageQuery() (queries []Fence) {
+	source, now := p.findMirrorBySerial(p.Source), p.environment.Now()
+	isBlocked := p.Intent.SavesWithoutCommit && p.round.stalledVersion != 0 && source != nil && source.isDamageReported
+	if !isBlocked || p.round.isDamageOverwritten || now.Sub(p.round.damageQueryTime) < minDamageRetryDelay {
+		return nil
+	}
+	p.round.damageQueryTime = now
+	return p.trust.makeStatusQueries([]*Mirror{source})
+}
+
+// ApplyDamageQuery records the result of a query of FindDamageQuery.
+func (p *repairPlanner) ApplyDamageQuery(query Fence, result FenceResult) {
+	isCurrent := query.Epoch == p.GrantEpoch && query.Object.Serial == p.Source && p.Intent.SavesWithoutCommit
+	p.round.isDamageOverwritten = isCurrent && result.Err == nil && result.Status.DamagedBlockCount == 0
 }
 
 func (p *repairPlanner) explainMissingTarget() Blocker {

@@ -77,7 +77,7 @@ func (d *driver) run() {
 		var err error
 		switch action.Kind {
 		case recovery.ActionNone:
-			if !d.measureSharing() {
+			if !d.measureSharing() && !d.queryDamage() {
 				return
 			}
 		case recovery.ActionWait:
@@ -108,6 +108,24 @@ func (d *driver) measureSharing() bool {
 	var sharedBytesByStore map[object.StoreID]uint64
 	d.runUnlocked(func() { sharedBytesByStore = d.Registry.MeasureSharing(query) })
 	d.entry.File.ApplySharing(query, sharedBytesByStore)
+	return true
+}
+
+// queryDamage reports whether the file must be planned again.
+func (d *driver) queryDamage() bool {
+	queries := d.entry.File.FindDamageQuery()
+	if queries == nil {
+		return false
+	}
+	var results []recovery.FenceResult
+	d.runUnlocked(func() {
+		if d.Leader.WaitDurable(d.ctx) == nil {
+			results = d.Registry.FenceUntilDone(d.ctx, queries)
+		}
+	})
+	if results != nil {
+		d.entry.File.ApplyDamageQuery(queries[0], results[0])
+	}
 	return true
 }
 
