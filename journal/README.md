@@ -270,6 +270,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [`ok-to-stop` approved the leader of partitioned followers](stop-approved-despite-follower-partition.md)
 - [`wait` and `ok-to-stop` ignored damage that a data server knew](stop-approved-despite-known-damage.md)
 - [An upgraded MDS waited for servers that had been drained and stopped](upgrade-waits-for-drained-servers.md)
+- [A rebalance duplicated the blocks of snapshots](rebalance-duplicates-snapshots.md)
 
 </details>
 
@@ -656,6 +657,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [After an upgrade, a hard link could not be restored from the trash](upgrade-blocks-trash-restore-of-link.md)
 - [The trash was purged for blocks that other files hold](trash-purged-for-shared-blocks.md)
 - [trash restore --to failed at a file limit](trash-restore-to-fails-at-file-limit.md)
+- [ENOSPC although space was about to be freed](pending-space-gives-enospc.md)
 
 </details>
 
@@ -674,6 +676,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A change of the interval deleted scheduled snapshots](interval-change-deletes-scheduled-snapshots.md)
 - [Deep directories and hard links took quadratic memory](quadratic-memory-of-walks.md)
 - [A restore failed for an audited directory that could not be moved back](restore-of-immovable-audited-directory.md)
+- [A snapshot lacked a Linux flush that preceded its last write](clone-misses-linux-flush.md)
 
 ## Backup and restore
 

@@ -35,6 +35,28 @@ func TestLinuxReadReturnsNoWriteOfARevokedWriter(t *testing.T) {
 	require.Equal(t, "saved", string(c.ReadMirror(reader.Mirrors[0])))
 }
 
+// A known issue: a data server whose clocks have all stopped takes its lease for valid, and Linux confirms no read with the MDS.
+func TestLinuxReadReturnsRevokedWriteWhileClocksAreStopped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	listenerByAddress := map[string]*partitionedListener{}
+	for _, server := range []string{"ds0", "ds1"} {
+		listener := c.runPartitionableServer(server)
+		listenerByAddress[c.getServerStatus(server).NFSAddress] = listener
+	}
+	writer := c.NewScriptedClient("writer").CreateFile("file", []byte("saved"))
+	c.grantEndlessLeases("file")
+	reader := c.NewScriptedLinuxClient("reader").OpenFile("file")
+	reader.GetReadLayout()
+
+	listenerByAddress[reader.Mirrors[0].Address].setPartition(true, true)
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
+	harness.WaitUntil(t, "the writer is revoked", func() bool { return c.ExplainFile("file").IntentHolder == "" })
+	c.WriteMirrors(writer.Mirrors[:1], 0, []byte("later"))
+	require.Equal(t, "later", string(c.ReadMirror(reader.Mirrors[0])), "the known issue has changed; update this test and the README")
+	t.Skip("known issue: a Linux host reads a revoked write from a data server whose clocks have stopped")
+}
+
 func TestOnlyReadsOfNewWritesNeedTheMetadataServer(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})

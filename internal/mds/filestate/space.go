@@ -1,16 +1,20 @@
 package filestate
 
-import "github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+)
 
 func (t *Table) isOnFullServer(mirror recovery.Mirror) bool {
 	return t.registry.GetServer(mirror.Store).IsFull
 }
 
-// recordReleasedSpace makes writers wait until a full server has freed the space of removed data. Any
-// other server can have temporary files, whose deletions would postpone an ENOSPC without end.
+// recordReleasedSpace makes writers wait until a full server has freed the space of removed data, as do the file's other servers, whose
+// reports can be later. Any other server can have temporary files, whose deletions would postpone an ENOSPC without end.
 func (t *Table) recordReleasedSpace(mirrors []recovery.Mirror, byteCount uint64) {
-	for _, mirror := range mirrors {
-		if t.isOnFullServer(mirror) {
+	if slices.ContainsFunc(mirrors, t.isOnFullServer) {
+		for _, mirror := range mirrors {
 			t.registry.RecordReleasedSpace(mirror.Store, byteCount)
 		}
 	}

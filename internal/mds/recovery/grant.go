@@ -48,7 +48,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	if !f.resolvePendingAppend(intent.Client) {
 		return Grant{}, ErrMustWait
 	}
-	f.avoided = avoided
+	f.requester, f.avoided = intent.Client, avoided
 	if len(f.Mirrors) == 0 && !f.PlaceMirrors() {
 		return Grant{}, f.explainShortage()
 	}

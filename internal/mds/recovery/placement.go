@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -14,6 +15,8 @@ type mirrorPlacer struct {
 
 	// avoided lists the servers that the latest writer cannot reach.
 	avoided []object.StoreID
+	// requester is that writer.
+	requester clientstate.Key
 	// dataBytes is the space that the latest source needed, or zero after a truncate.
 	dataBytes uint64
 	// sharedBytesByStore is the latest answer to a SharingQuery, or nil after a truncate or a repair.

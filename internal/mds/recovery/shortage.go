@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -23,6 +24,8 @@ type Deficit struct {
 // Shortage describes a file that can be written once the Deficits of DomainCount failure domains are covered.
 type Shortage struct {
 	File object.FileID
+	// Writer is the client of the latest request for a grant, or zero.
+	Writer clientstate.Key
 	// GrantEpoch tells a wait from those that ended with a grant.
 	GrantEpoch  object.Epoch
 	DomainCount int
@@ -45,10 +48,16 @@ func (s Shortage) SelectDeficits(canCover func(Deficit) bool) (selected []Defici
 	return nil
 }
 
+// CanEndAfterOutage reports whether enough deficits can be covered once the offline servers have returned.
+func (s Shortage) CanEndAfterOutage(canCover func(Deficit) bool) bool {
+	s.Deficits = slices.Concat(s.Deficits, s.OfflineDeficits)
+	return s.SelectDeficits(canCover) != nil
+}
+
 // explainShortage returns the refusal for a writer whose layout cannot be formed.
 func (p *mirrorPlacer) explainShortage() error {
 	shortage := p.measureShortage()
-	shortage.GrantEpoch = p.GrantEpoch
+	shortage.Writer, shortage.GrantEpoch = p.requester, p.GrantEpoch
 	isLackOfSpace := shortage.DomainCount > 0 && shortage.SelectDeficits(func(Deficit) bool { return true }) != nil
 	if isLackOfSpace && !p.environment.RequestSpace(shortage) {
 		return ErrNoSpace

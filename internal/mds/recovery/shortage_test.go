@@ -43,7 +43,7 @@ func TestShortageNamesOnlyServersThatTheWriterLacks(t *testing.T) {
 	f.fillServers(storeB, storeD)
 	_, err := f.requestGrant(writer)
 	require.ErrorIs(t, err, ErrNoSpace)
-	require.Equal(t, []Shortage{{File: f.ID, GrantEpoch: f.GrantEpoch, DomainCount: 1, Deficits: []Deficit{
+	require.Equal(t, []Shortage{{File: f.ID, Writer: writer, GrantEpoch: f.GrantEpoch, DomainCount: 1, Deficits: []Deficit{
 		{Store: storeB, Server: f.servers[storeB], Bytes: minimumDeficitBytes},
 		{Store: storeC, Server: f.servers[storeC], Bytes: dataBytes*3/2 + minimumDeficitBytes - freeBytes},
 	}}}, f.shortages)

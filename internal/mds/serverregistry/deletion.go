@@ -99,6 +99,7 @@ func (s *server) sendDeletions() {
 			s.deletions.isIncomplete = s.deletions.isIncomplete || err != nil
 			if !s.deletions.isIncomplete && len(objects) < control.MaxFenceCount {
 				s.deletions.completeTime = startTime
+				s.released.recordCompletion(time.Now(), startTime)
 			}
 			s.deletions.mutex.Unlock()
 			if err != nil || len(objects) < control.MaxFenceCount {

@@ -53,3 +53,17 @@ func TestCloneReservesOnlyTheBlocksThatItsTargetLacks(t *testing.T) {
 		require.True(t, hasServer(2+file, 0))
 	}
 }
+
+func TestDeletionCountsUntilAWhileAfterTheServerHasRunIt(t *testing.T) {
+	var released releasedSpace
+	scheduleTime := time.Now()
+	finishTime := scheduleTime.Add(time.Minute)
+	released.addBytes(scheduleTime, 100)
+	released.recordCompletion(finishTime.Add(-time.Second), scheduleTime.Add(-time.Millisecond))
+	require.EqualValues(t, 100, released.sumBytes(finishTime))
+
+	released.addBytes(finishTime, 10)
+	released.recordCompletion(finishTime, scheduleTime.Add(time.Millisecond))
+	require.EqualValues(t, 110, released.sumBytes(finishTime.Add(releaseDelay-time.Millisecond)))
+	require.EqualValues(t, 10, released.sumBytes(finishTime.Add(releaseDelay)))
+}

@@ -40,7 +40,7 @@ func (c *Collector) requestSpace(shortage recovery.Shortage) bool {
 	wait := c.waits.joinWait(shortage)
 	// Steady deletions on other servers keep the upper bound below from ever refusing.
 	if wait.isRefused.Load() {
-		c.waits.endWait(shortage.File)
+		c.waits.endWait(shortage)
 		return false
 	}
 	latest := c.census.Load()
@@ -48,10 +48,10 @@ func (c *Collector) requestSpace(shortage recovery.Shortage) bool {
 	if latest.addedBytes > 0 && time.Since(latest.time) > censusLifetime {
 		uncountedBytes = math.MaxInt64
 	}
-	if shortage.SelectDeficits(func(deficit recovery.Deficit) bool {
+	if !shortage.CanEndAfterOutage(func(deficit recovery.Deficit) bool {
 		return deficit.Bytes <= min(latest.bytesByStore[deficit.Store]+uncountedBytes, c.Registry.GetView(deficit.Store).Health.LiveBytes)
-	}) == nil {
-		c.waits.endWait(shortage.File)
+	}) {
+		c.waits.endWait(shortage)
 		return false
 	}
 	select {
@@ -115,7 +115,11 @@ func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]
 	deficitByStore := map[object.StoreID]recovery.Deficit{}
 	for _, shortage := range shortages {
 		selected := shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes <= releasableByStore[deficit.Store] })
-		if selected == nil && isKnown && c.getBytesKeptForGrace() == 0 {
+		// An offline server cannot tell which blocks are shared, so the writer waits for it unless the bound is too low.
+		mayBeCovered := func(deficit recovery.Deficit) bool {
+			return deficit.Bytes <= releasableByStore[deficit.Store] || deficit.Server.State != recovery.ServerUp && deficit.Bytes <= bytesByStore[deficit.Store]
+		}
+		if isKnown && c.getBytesKeptForGrace() == 0 && !shortage.CanEndAfterOutage(mayBeCovered) {
 			shortage.wait.isRefused.Store(true)
 		}
 		for _, deficit := range selected {

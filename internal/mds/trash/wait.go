@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -12,7 +13,7 @@ import (
 // waitLifetime is above the longest interval at which a client repeats a delayed request.
 const waitLifetime = 20 * time.Second
 
-// spaceWait spans a file's requests for space until one is refused or the file is granted.
+// spaceWait spans one writer's requests for the space of a file until one is refused or the file is granted.
 // A census decides only the wait that it followed, because a later one can depend on later deletions.
 type spaceWait struct {
 	grantEpoch  object.Epoch
@@ -26,27 +27,34 @@ type request struct {
 	wait *spaceWait
 }
 
-// waitTable maps each object.FileID to its current *spaceWait.
-type waitTable struct{ waitByFile sync.Map }
+// waitTable maps each waitKey to its current *spaceWait.
+type waitTable struct{ waitByKey sync.Map }
+
+type waitKey struct {
+	file   object.FileID
+	writer clientstate.Key
+}
+
+func makeWaitKey(shortage recovery.Shortage) waitKey { return waitKey{shortage.File, shortage.Writer} }
 
 // joinWait needs the lock of the file.
 func (t *waitTable) joinWait(shortage recovery.Shortage) *spaceWait {
-	value, _ := t.waitByFile.Load(shortage.File)
+	value, _ := t.waitByKey.Load(makeWaitKey(shortage))
 	wait, _ := value.(*spaceWait)
 	if wait == nil || wait.grantEpoch != shortage.GrantEpoch {
 		wait = &spaceWait{grantEpoch: shortage.GrantEpoch}
 	}
 	wait.requestTime.Store(new(time.Now()))
-	t.waitByFile.Store(shortage.File, wait)
+	t.waitByKey.Store(makeWaitKey(shortage), wait)
 	return wait
 }
 
-func (t *waitTable) endWait(file object.FileID) { t.waitByFile.Delete(file) }
+func (t *waitTable) endWait(shortage recovery.Shortage) { t.waitByKey.Delete(makeWaitKey(shortage)) }
 
 func (t *waitTable) removeAbandonedWaits() {
-	for file, wait := range t.waitByFile.Range {
+	for key, wait := range t.waitByKey.Range {
 		if time.Since(*wait.(*spaceWait).requestTime.Load()) > waitLifetime {
-			t.waitByFile.CompareAndDelete(file, wait)
+			t.waitByKey.CompareAndDelete(key, wait)
 		}
 	}
 }
