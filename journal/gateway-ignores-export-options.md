@@ -15,3 +15,6 @@ reason, a gateway's new root squash ends no open file.
 **Cost.** One protocol name, and a second connection to the leader for a gateway with both kinds of rule. Not measured.
 
 **Tests.** `access/gateway-ignores-export-options` and `access/gateway-rule-adds-no-root-squash`.
+
+**Cached rights.** The independent test of this fix showed that root on a mount kept its cached listings and idle opens after a gateway had gained root squash. A client whose connection
+loses that trust now discards its cache (`access/gateway-squash-leaves-root-cached-rights`). Revoking it would end the locks of a host each time that it changes between unequal gateways.

@@ -244,6 +244,10 @@ func (c *compound) executeSequence() {
 	c.hasRequest = true
 	c.setClient(c.request.GetClient())
 	c.sessions.RecordCertificate(&c.request, c.connection, c.peer.certificate)
+	if c.request.RecordRootTrust(c.peer.access.TrustsRoot) {
+		// A gateway has added root squash, which revokes no client.
+		c.cacheLeases.InvalidateClient(c.client, namespace.RootID)
+	}
 	c.applyDataPath()
 	c.endSkippedReclaim()
 	c.mayFollowSkippedFlush = c.skipsFlushInRecovery() && c.sizeRefreshes.RecordRequest(c.startTime, c.client, c.sequence.SlotID)

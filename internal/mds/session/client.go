@@ -71,6 +71,8 @@ type client struct {
 	// reclaimedStateCount is the latest argument of RecordReclaim. maxReclaimedStateCount is the highest that Tick has seen.
 	reclaimedStateCount    atomic.Int64
 	maxReclaimedStateCount int64
+	// wasRootTrusted is the latest argument of RecordRootTrust.
+	wasRootTrusted atomic.Bool
 	// isInGrace mirrors Manager.grace for readers that hold no lock.
 	isInGrace atomic.Bool
 	// replyDelayTime is that of the latest RecordReplyDelay, or nil.

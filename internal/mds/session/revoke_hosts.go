@@ -36,3 +36,9 @@ func (m *Manager) revokeClientByKey(key clientstate.Key, reason string) (found b
 	}
 	return c != nil
 }
+
+// RecordRootTrust notes whether the connection of request trusts root. It reports whether that of the client's previous request did, and this one does not.
+func (r *Request) RecordRootTrust(trustsRoot bool) (hasLostTrust bool) {
+	wasTrusted := &r.session.client.wasRootTrusted
+	return wasTrusted.Load() != trustsRoot && wasTrusted.Swap(trustsRoot) && !trustsRoot
+}
