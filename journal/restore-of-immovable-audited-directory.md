@@ -15,3 +15,6 @@ but its ID stays in the set of roots until the last live one is disabled.
 **Cost.** One key for each retired root. An earlier release cannot open this store version anyway.
 
 **Tests.** `operator/restore-fails-for-audited-directory-below-renamed-quota` and `operator/restore-hides-replacement-of-audited-directory`.
+
+**The undo.** The independent test of this fix could not restore the `before-restore` snapshot, which lacks the replacement's ID. A retired root's record now names its successor,
+which a restore treats as that root (`operator/undo-of-restore-fails-for-replaced-audit-root`).

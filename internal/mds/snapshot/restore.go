@@ -58,8 +58,8 @@ type restoration struct {
 	// directoryByPath has each directory whose attributes or entries are changed, with its ancestors.
 	// Its keys are digests, because the paths of a tree need memory that is quadratic in its depth.
 	directoryByPath map[[sha256.Size]byte]restoredDirectory
-	// isReplacedByRoot has the roots of audited trees whose path in the snapshot has another audited directory.
-	isReplacedByRoot map[object.FileID]bool
+	// successorByRoot has the audited directory at the path that a root of an audited tree has in the snapshot, if that is another one.
+	successorByRoot map[object.FileID]object.FileID
 	// linkedFileByID has the live file that stands for each restored file with several names.
 	linkedFileByID map[object.FileID]object.FileID
 	// removedEntries go last, so that a renamed file can first get its old name back.
@@ -81,7 +81,7 @@ func (m *Manager) RestoreSnapshot(ctx context.Context, current, target namespace
 	var hasFailed bool
 	r := &restoration{
 		Manager: m, ctx: ctx, current: current, target: target, directoryByPath: map[[sha256.Size]byte]restoredDirectory{},
-		linkedFileByID: map[object.FileID]object.FileID{}, isReplacedByRoot: map[object.FileID]bool{},
+		linkedFileByID: map[object.FileID]object.FileID{}, successorByRoot: map[object.FileID]object.FileID{},
 		reportFailure: func(err error) {
 			failureMutex.Lock()
 			defer failureMutex.Unlock()
@@ -314,8 +314,8 @@ func (r *restoration) removeTree(location namespace.Location) error {
 		}
 	}
 	var result namespace.RemoveResult
-	if err == nil && r.isReplacedByRoot[inode.ID] {
-		result, err = r.Namespace.RetireAuditRoot(location, inode.ID)
+	if successor := r.successorByRoot[inode.ID]; err == nil && successor != 0 {
+		result, err = r.Namespace.RetireAuditRoot(location, inode.ID, successor)
 	} else if err == nil {
 		result, err = r.Namespace.Remove(superuser, location.Directory, location.Name, nil)
 	}

@@ -27,16 +27,9 @@ type movedDirectory struct {
 
 // moveAuditRootsBack returns the number of roots of audited trees that have had another path in the tree. It reports each that it cannot move.
 func (r *restoration) moveAuditRootsBack() (movedCount int, _ error) {
-	var roots []movedDirectory
-	for root := range r.Namespace.GetAuditRoots() {
-		currentPaths, currentErr := r.Namespace.ListSnapshotPaths(r.current, root)
-		targetPaths, targetErr := r.Namespace.ListSnapshotPaths(r.target, root)
-		if err := cmp.Or(currentErr, targetErr); err != nil {
-			return 0, err
-		}
-		if len(currentPaths) > 0 && len(targetPaths) > 0 && currentPaths[0] != targetPaths[0] {
-			roots = append(roots, movedDirectory{id: root, path: targetPaths[0]})
-		}
+	roots, err := r.listMovedRoots()
+	if err != nil {
+		return 0, err
 	}
 	// With a temporary name, no root is an ancestor of a path in the snapshot.
 	for index, root := range roots {
@@ -54,6 +47,31 @@ func (r *restoration) moveAuditRootsBack() (movedCount int, _ error) {
 		r.checkResult(root.path, r.returnAuditRoot(root, roots))
 	}
 	return len(roots), nil
+}
+
+// listMovedRoots also has each live root that the snapshot lacks, but whose retired predecessor it has at another path.
+func (r *restoration) listMovedRoots() (roots []movedDirectory, _ error) {
+	targetPathByRoot := map[object.FileID]string{}
+	for root := range r.Namespace.GetAuditRoots() {
+		live, liveErr := r.Namespace.FindLiveAuditRoot(root)
+		targetPaths, targetErr := r.Namespace.ListSnapshotPaths(r.target, root)
+		if err := cmp.Or(liveErr, targetErr); err != nil {
+			return nil, err
+		}
+		if _, isListed := targetPathByRoot[live]; live != 0 && len(targetPaths) > 0 && (live == root || !isListed) {
+			targetPathByRoot[live] = targetPaths[0]
+		}
+	}
+	for root, targetPath := range targetPathByRoot {
+		currentPaths, err := r.Namespace.ListSnapshotPaths(r.current, root)
+		if err != nil {
+			return nil, err
+		}
+		if len(currentPaths) > 0 && currentPaths[0] != targetPath {
+			roots = append(roots, movedDirectory{id: root, path: targetPath})
+		}
+	}
+	return roots, nil
 }
 
 // renameToTemporary gives location, if it exists, a name that the snapshot lacks.
@@ -88,8 +106,10 @@ func (r *restoration) returnAuditRoot(root movedDirectory, movedRoots []movedDir
 	if err != nil && !errors.Is(err, syscall.EXDEV) {
 		return err
 	}
-	_, err = r.findDirectory(root.path)
-	r.isReplacedByRoot[root.id] = err == nil
+	successor, err := r.findDirectory(root.path)
+	if err == nil {
+		r.successorByRoot[root.id] = successor.live
+	}
 	return err
 }
 
