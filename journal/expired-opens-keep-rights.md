@@ -18,3 +18,6 @@ the cost of a Raft round trip in each. `access/squashing-restart-ends-open-file-
 **Cost.** 24 bytes for each open in that record, as optional fields of the unreleased client format. Not measured.
 
 **Tests.** `access/expired-lease-fails-writer-that-lost-rights`, `access/confined-reader-loses-deleted-file-at-export-change` and `access/root-squash-ends-open-file-of-other-user`.
+
+**A miss, found by the independent test of this fix.** A client tried its root before that record, so after one expiry the open counted as root's, and a later squash ended it. Root is
+now the last attempt (`access/earlier-expiry-lets-root-squash-end-open-file`). A reclaim of a file that only root can open still counts as root's, because the MDS cannot tell who had opened it.

@@ -50,7 +50,7 @@ func (h stateHolder) Reclaim(ctx context.Context, recovery *nfs4client.Recovery)
 
 // Reopen opens the files whose reclaim was refused, because the lease had expired.
 func (h stateHolder) Reopen(ctx context.Context, recovery *nfs4client.Recovery) error {
-	for _, method := range []reopenMethod{reopenAsOpener, reopenAsClient, reopenAsOwner} {
+	for _, method := range []reopenMethod{reopenAsOpener, reopenAsOwner, reopenAsClient} {
 		if err := h.reopenFiles(ctx, recovery, method); err != nil {
 			return err
 		}
@@ -64,9 +64,10 @@ type reopenMethod int
 
 const (
 	reopenAsOpener reopenMethod = iota + 1
-	reopenAsClient
-	// reopenAsOwner is the last one. It needs no trust in the client's root.
+	// reopenAsOwner needs no trust in the client's root.
 	reopenAsOwner
+	// reopenAsClient is the last one, because a later root squash ends the opens of root.
+	reopenAsClient
 )
 
 func (h stateHolder) reopenFiles(ctx context.Context, recovery *nfs4client.Recovery, method reopenMethod) error {
@@ -172,7 +173,7 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 		s.abandon(translateError(results.Status))
 	case results.Status != nfs4.OK && t.claim == nfs4.ClaimPrevious:
 		s.loseOpen(file)
-	case results.Status == nfs4.ErrAccess && t.method != reopenAsOwner:
+	case results.Status == nfs4.ErrAccess && t.method != reopenAsClient:
 	case results.Status != nfs4.OK:
 		file.err = fmt.Errorf("reopen after the lease expired: %w", translateError(results.Status))
 		if file.isWritable() {
