@@ -20,3 +20,7 @@ match itself still equals that of `find -atime`. The deletion of one hard link r
 **Cost.** `chown -R`, or the removal of another link, postpones a file's purge by the duration. `touch -d` no longer makes a file old enough.
 
 **Tests.** `operator/purge-deletes-symlink-in-use` and `operator/purge-takes-staged-copy`.
+
+**A moved directory.** The independent test of this fix staged a directory with `mv`, which changes no ctime below it. A directory's own ctime follows each change of its entries, also those of
+the purge, and "ctime after mtime" ends with the job's first output. So a directory now stores the time of its latest move to another parent, in 8 optional bytes of namespace
+format 10. Moves before the upgrade are unknown. `operator/purge-takes-moved-directory` shows it.

@@ -80,6 +80,7 @@ type TreeEntry struct {
 	ModifyTime int64  `json:"mtime,omitempty"`
 	IsMatch    bool   `json:"match,omitempty"`
 	// IsRecent means that the ctime is within FileFilter.UnaccessedFor, as for a new copy that has kept an old atime.
+	// For a directory, it means that of its latest move, which has staged all its files.
 	IsRecent bool `json:"recent,omitempty"`
 	// HasOtherLinks is set only with FileFilter.UnaccessedFor.
 	HasOtherLinks bool `json:"linked,omitempty"`

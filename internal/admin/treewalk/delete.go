@@ -22,7 +22,7 @@ const (
 func DeleteMatches(ctx context.Context, backend admin.Space, matches []Match, report func([]Match) error) error {
 	var recent []Match
 	for _, match := range matches {
-		if match.IsRecent {
+		if match.IsRecent && !match.Type.IsDir() {
 			match.Outcome = admin.FileRecent
 			recent = append(recent, match)
 		}

@@ -111,6 +111,7 @@ type Match struct {
 func FindFiles(ctx context.Context, backend admin.Space, treePath string, filter admin.FileFilter, visit func([]Match) error) error {
 	pathByDirectory := map[object.FileID]*linkedpath.Path{0: linkedpath.New(path.Dir(path.Clean(treePath)))}
 	var matches []Match
+	isRecentByDirectory := map[object.FileID]bool{}
 	// The deletion of one link by visit renews the ctime, which must not make the other links recent.
 	oldLinkedFiles := map[admin.FileVersion]struct{}{}
 	return walkPages(ctx, backend, admin.TreeQuery{Path: []byte(treePath), Filter: &filter}, func(page *admin.TreePage) error {
@@ -124,6 +125,9 @@ func FindFiles(ctx context.Context, backend admin.Space, treePath string, filter
 				entry.IsRecent = false
 			} else if entry.HasOtherLinks && !entry.IsRecent {
 				oldLinkedFiles[entry.FileVersion] = struct{}{}
+			}
+			if entry.IsRecent = entry.IsRecent || isRecentByDirectory[entry.Directory]; entry.IsRecent && entry.Type.IsDir() {
+				isRecentByDirectory[entry.ID] = true
 			}
 			if entry.IsMatch {
 				matches = append(matches, Match{TreeEntry: entry, Path: path.Clean(entryPath.String())})

@@ -14,7 +14,7 @@ const (
 	// Dump covers the stream of a backup or a snapshot.
 	Dump = 1
 	// Namespace covers inodes, directories, xattrs, ACLs, quotas, the trash and snapshots.
-	Namespace = 9
+	Namespace = 10
 	// Keyed covers the records and indexes of mirrors, repairs and data servers, the audit log and the clock history.
 	Keyed = 12
 	// Client covers the records of clients that may reclaim.

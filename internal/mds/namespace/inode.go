@@ -71,7 +71,9 @@ type Inode struct {
 	AccessTime  int64
 	ModifyTime  int64
 	ChangeTime  int64
-	Device      Device
+	// MoveTime is when a directory last got another parent, or 0. Unlike its ctime, it outlasts changes of its entries.
+	MoveTime int64
+	Device   Device
 	// CommittedWrite is the last write that a layout commit has named, or zero.
 	CommittedWrite object.WritePosition
 	// AttributeEpoch follows each write grant that preceded the latest explicit mtime or chmod with a set-ID bit, and SetIDEpoch
@@ -117,6 +119,7 @@ const (
 	hasTrailingHoleFlag   FileType = 1 << 26
 	hasEpochsFlag         FileType = 1 << 25
 	hasACLsFlag           FileType = 1 << 24
+	hasMoveTimeFlag       FileType = 1 << 22
 	hasHistoryFlag        FileType = 1 << 16
 )
 
@@ -152,16 +155,19 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	if !r.ACLs.IsZero() {
 		storedType |= hasACLsFlag
 	}
+	if r.MoveTime != 0 {
+		storedType |= hasMoveTimeFlag
+	}
 	if r.history != nil {
 		storedType |= hasHistoryFlag
 	}
 	if xdr.Uint32(c, &storedType); c.IsDecoding() {
-		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag | hasTrailingHoleFlag | hasEpochsFlag | hasACLsFlag | hasHistoryFlag)
+		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag | hasTrailingHoleFlag | hasEpochsFlag | hasACLsFlag | hasMoveTimeFlag | hasHistoryFlag)
 		if r.history = nil; storedType&hasHistoryFlag != 0 {
 			r.history = new(inodeHistory)
 		}
 		r.ACLs = acl.Extension{}
-		r.NameRemovalCount = 0
+		r.NameRemovalCount, r.MoveTime = 0, 0
 		r.holeBytes, r.trailingHoleBytes = 0, 0
 		r.quota = quotaCharge{}
 		r.Type, r.WasShortened = r.Type&^wasShortenedFlag, storedType&wasShortenedFlag != 0
@@ -188,6 +194,9 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	}
 	if storedType&hasTrailingHoleFlag != 0 {
 		xdr.Uint64(c, &r.trailingHoleBytes)
+	}
+	if storedType&hasMoveTimeFlag != 0 {
+		xdr.Int64(c, &r.MoveTime)
 	}
 	if storedType&hasQuotaFlag != 0 {
 		r.quota.CodeXDR(c)

@@ -142,6 +142,9 @@ func (n *Namespace) tryRename(
 	result.Source, result.Target = t.writeDirectory(&source, now), t.writeDirectory(&target, now)
 	result.Moved, result.Replaced = source.getTypedID(), target.getTypedID()
 	if source.file.Type == TypeDirectory {
+		if source.Directory != target.Directory {
+			source.file.MoveTime = now
+		}
 		for _, directory := range append(formerAncestors, source.fileID) {
 			t.changedSubjects = append(t.changedSubjects, coherence.NewBoundarySubject(directory))
 		}

@@ -98,6 +98,8 @@ func (p *treePageBuilder) addFile(location namespace.Location, inode *namespace.
 		entry.FileVersion, entry.ModifyTime = admin.FileVersion(inode.GetVersion()), inode.ModifyTime
 		if p.filter.UnaccessedFor != nil && !isDirectory {
 			entry.IsRecent, entry.HasOtherLinks = p.getLeastAge(inode.ChangeTime) < *p.filter.UnaccessedFor, inode.LinkCount > 1
+		} else if p.filter.UnaccessedFor != nil && inode.MoveTime != 0 {
+			entry.IsRecent = p.getLeastAge(inode.MoveTime) < *p.filter.UnaccessedFor
 		}
 	case !isDirectory && inode.LinkCount == 1:
 		p.page.UsageByUID[inode.UID] = p.page.UsageByUID[inode.UID].Add(admin.QuotaAmount{Bytes: entry.Size, FileCount: 1})
