@@ -70,7 +70,7 @@ func (f *File) write(ctx context.Context, data []byte, offset uint64, mode write
 	end, count, err = f.retainData(ctx, data, offset, mode)
 	if err == nil && f.flag&(os.O_SYNC|syscall.O_DSYNC) != 0 {
 		err = f.sync(ctx)
-	} else if err == nil && f.state.client.getKernelCache() == nil {
+	} else if err == nil && !mode.isAppend && f.state.client.getKernelCache() == nil {
 		f.PublishOverwrites(ctx, func() bool { return false })
 	}
 	return end, count, err
@@ -129,7 +129,7 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 				continue
 			}
 		}
-		if !s.layouts.write.writeThroughEnd.IsZero() && offset < s.getSize() {
+		if held := s.layouts.write; !held.writeThroughEnd.IsZero() && (offset < s.getSize() || !held.isSizeKnown) {
 			s.writes.overwriteCount.Add(1)
 		}
 		var retainedCount int

@@ -43,7 +43,7 @@ func (f *File) PublishOverwrites(ctx context.Context, isBlockingOthers func() bo
 func (s *fileState) releaseWriteThroughLayout() {
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
-	if held := s.layouts.write; held != nil && !held.writeThroughEnd.IsZero() && time.Now().After(held.writeThroughEnd) && s.writes.log.GetRecordCount() == 0 {
+	if held := s.layouts.write; held != nil && !held.writeThroughEnd.IsZero() && time.Now().After(held.writeThroughEnd) && s.writes.log.GetRecordCount() == 0 && !s.defersRecall() {
 		s.beginRelease(drainTimeout)
 	}
 }
