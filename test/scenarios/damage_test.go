@@ -129,7 +129,8 @@ func TestRepairResumesOnceLinuxHasOverwrittenDamage(t *testing.T) {
 	for deadline := time.Now().Add(4 * time.Minute); !writer.IsLayoutRecalled(); time.Sleep(time.Second) {
 		require.True(t, time.Now().Before(deadline), "the repair stays blocked")
 	}
-	writer.ReturnLayout()
-	harness.WaitUntil(t, "the repair has ended", func() bool { return c.ExplainFile("file").State == "clean" })
-	c.RequireMirrors(c.ExplainFile("file").File, files["file"])
+	writer.ReturnLayoutWithStatistics(object.BlockSize, object.BlockSize)
+	writer.Close()
+	c.WaitUntilVerified()
+	c.requireIntact(files)
 }
