@@ -38,3 +38,10 @@ One run of each case, with a lease of 4 s and a writer that stays cut off:
 
 The original run had all clients paused through two restarts, which fits, but its logs are gone. [A later fix](slow-writer-after-restart.md) covers the second row. Not fixed at first: an open without that layout would cost each new file a round trip, and the MDS cannot
 tell an early LAYOUTGET from one for a write. `TestUnsavedOverwriteFailsAfterOpenerLosesItsLease` ends both leases by eviction, and has the plain open as its control.
+
+## A connected opener and a restart
+
+The third row was taken for the same missing knowledge of the MDS. One restart sufficed, and an opener that had saved a write did no harm, which showed the real cause. A client looks up a layout's devices at
+its first write, and did not reclaim a layout without them. The MDS then had to revoke it as one with unfinished writes, which ends the record of the ranges.
+
+The client now reclaims that layout too. `TestCutOffWriterKeepsOverwriteBesideOpenerThroughRestarts` failed before. There is no cost.

@@ -182,3 +182,25 @@ func TestCutOffWriterKeepsOverwriteAfterOpenerLosesItsLease(t *testing.T) {
 		})
 	}
 }
+
+// The opener is a new client, which has not looked up the devices of its layout.
+func TestCutOffWriterKeepsOverwriteBesideOpenerThroughRestarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("....")
+	writer.Block(c.MDSAddresses()...)
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
+	c.WaitUntilVerified()
+	_, err := writer.WriteAt([]byte("A"), 3)
+	require.NoError(t, err)
+	opener := newLogWriter(t, c, "opener", os.O_RDWR|os.O_CREATE)
+	for range 2 {
+		c.RestartMDS()
+		harness.WaitUntil(t, "the grace period has ended", func() bool { return !c.GetStatus().Grace.IsActive })
+	}
+	writer.Restore(c.MDSAddresses()...)
+	require.NoError(t, writer.Close())
+	opener.saveString("B")
+	require.Equal(t, "B..A", readLogFile(t, c))
+}

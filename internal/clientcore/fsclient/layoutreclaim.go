@@ -19,9 +19,10 @@ type layoutReclaim struct {
 
 // beginLayoutReclaim ends the layouts that cannot be reclaimed. It returns nil if none remains.
 func (s *fileState) beginLayoutReclaim() *layoutReclaim {
-	// A failed or canceled write makes its layout unusable.
-	held := s.layouts.getUsable(nfs4.IOModeReadWrite)
-	if held == nil || len(s.reports) > 0 || s.findOpen(nfs4.ShareAccessWrite) == nil {
+	// A failed or canceled write begins the release of its layout. One whose devices are not resolved yet is reclaimed
+	// too, or the server would have to revoke it for the next writer, and assume that it has unfinished writes.
+	held := s.layouts.write
+	if held == nil || s.layouts.isReleasing || len(s.reports) > 0 || s.findOpen(nfs4.ShareAccessWrite) == nil {
 		s.releaseAfterRestart()
 		return nil
 	}
