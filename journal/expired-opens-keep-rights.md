@@ -21,3 +21,6 @@ the cost of a Raft round trip in each. `access/squashing-restart-ends-open-file-
 
 **A miss, found by the independent test of this fix.** A client tried its root before that record, so after one expiry the open counted as root's, and a later squash ended it. Root is
 now the last attempt (`access/earlier-expiry-lets-root-squash-end-open-file`). A reclaim of a file that only root can open still counts as root's, because the MDS cannot tell who had opened it.
+
+**A regression, found by the same test.** The record outlasts the recovery, so a confined host could close a file and open it anew outside its path for a lease period. Only an OPEN that is marked as a
+recovery now gets that access (`access/confined-host-reopens-closed-file-outside`). Dropping the right at the close would miss a file that was closed during the outage.

@@ -47,6 +47,7 @@ No test had lasted that long. A second snapshot now carries the checkpoint (`ope
 
 The root's final ctime vouched for every earlier ctime, also that of a foreign change during the run. A run now ends with a second listing of the destination. It compares each
 file whose ctime is neither from before the run nor one that it has seen or caused, fails for a difference, and deletes its checkpoint. `operator/replicate-misses-change-during-run` shows it.
+The independent test of this fix deleted a file instead, so the listing also counts the entries (`operator/replicate-misses-deletion-during-run`).
 
 Vouching only for the time before the run would need no listing, but would read every copied file again in the next run.
 

@@ -61,6 +61,8 @@ type replicaNode struct {
 	// The info of source and target is nil for an absent file. That of target is from before the update.
 	source, target replicaEntry
 	targetVerdict
+	// entryCount is the number of entries that the target of this directory has after a complete update.
+	entryCount int
 	// needsUpdate means that the entries or the attributes of this directory change.
 	needsUpdate bool
 	// err is the reason why this path, and all below it, cannot be updated.
@@ -207,6 +209,9 @@ func (p *ReplicaPlan) listChildren(ctx context.Context, node *replicaNode) error
 			source: node.source.joinChild(childPath, infos[0]), target: node.target.joinChild(childPath, infos[1]),
 		}
 		isIgnored := child.isLostAndFound() && child.source.info == nil && child.change == nil
+		if isIgnored || isReplicable(child.source.info) {
+			node.entryCount++
+		}
 		if !isIgnored && (!p.isKnownCurrent(child) || child.source.isDirectory() || child.source.getIdentity().LinkCount > 1 || child.target.getIdentity().LinkCount > 1) {
 			node.children = append(node.children, child)
 		}

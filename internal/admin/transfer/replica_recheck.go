@@ -64,20 +64,25 @@ func (p *ReplicaPlan) findConcurrentChanges(ctx context.Context, u *replicaUpdat
 			u.recordAttributeError(ctx, err)
 		}
 	}
+	isComplete := u.summary.ErrorCount == 0
 	directories := slices.DeleteFunc(p.listNodes(), func(node *replicaNode) bool { return node.err != nil || !node.source.isDirectory() })
 	_ = applyInParallel(ctx, directories, func(node *replicaNode) { // The caller notices the end of ctx.
 		source, target := node.source.getLocation(), node.target.getLocation()
+		entryCount := 0
 		for info, err := range target.FileSystem.ListDirectory(ctx, target.Path) {
 			if err != nil {
 				recordFailure(err)
 				return
 			}
-			if info.IsDir() || target.FileSystem.GetIdentity(info).ChangeTime < p.VerifiedTime {
+			if entryCount++; info.IsDir() || target.FileSystem.GetIdentity(info).ChangeTime < p.VerifiedTime {
 				continue
 			}
 			if file := (entry{Location: target.appendPath("/" + info.Name()), info: info}); u.addVersion(file) {
 				recordFailure(p.compareWithSource(ctx, file, source.appendPath("/"+info.Name())))
 			}
+		}
+		if isComplete && entryCount != node.entryCount {
+			u.recordError(ctx, fmt.Errorf("%s has changed during the update: it has %d entries, expected %d", target.Path, entryCount, node.entryCount))
 		}
 	})
 }

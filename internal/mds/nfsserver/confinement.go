@@ -135,9 +135,7 @@ func (c *compound) checkConfinement(arguments nfs4.Args) error {
 			requested &^= c.getReclaimableAccess(c.current.file)
 		}
 		if args.Claim != nfs4.ClaimNull && c.current.isSet && requested&^c.opens.GetAccess(c.client, c.current.file) != 0 {
-			if err := c.checkInSubtree(c.current.file); err != nil && requested&^c.getExpiredConfinedAccess(c.current.file) != 0 {
-				return err
-			}
+			return c.checkOpenInSubtree(args, requested)
 		}
 	case *nfs4.WriteArgs, *nfs4.AllocateArgs, *nfs4.CloneArgs, *nfs4.SetAttrArgs, *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
 		if c.current.isSet && c.opens.GetAccess(c.client, c.current.file)&openstate.ShareWrite == 0 {
@@ -145,4 +143,18 @@ func (c *compound) checkConfinement(arguments nfs4.Args) error {
 		}
 	}
 	return nil
+}
+
+// checkOpenInSubtree is checkInSubtree for an OPEN by handle, but lets a client replace an open that has ended with its lease or its rule.
+func (c *compound) checkOpenInSubtree(args *nfs4.OpenArgs, requested openstate.Share) error {
+	switch err := c.checkInSubtree(c.current.file); {
+	case err == nil || requested&^c.getExpiredConfinedAccess(c.current.file) != 0:
+		return err
+	case args.Claim == nfs4.ClaimPrevious, args.ShareAccess&nfs4.ShareAccessAsOwner != 0, c.profile.Has(clientstate.RecoversLazily) && c.isStateRecovery():
+		return nil
+	case c.profile == clientstate.NativeProfile:
+		return nfs4.ErrAccess // Only a recovery then repeats the OPEN with ShareAccessAsOwner.
+	default:
+		return err
+	}
 }
