@@ -17,6 +17,9 @@ the page again. Such an open recalls the present write layout. The writer return
 | Stop waiting once a push or an announcement waits for this write's locks (chosen) | No cycle, and no new kind of confirmation |
 | The open revokes a silent writer | Not built. Opening a file would discard a paused host's writes. The open waits for at most 3 s. |
 
+The independent test of this fix found two things. A write-back counted as an overwrite, so the next cached append was saved between its parts (`client/append-after-store-is-torn`).
+And a Go writer compared its first write with a size from before its layout (`client/go-write-after-open-undoes-synced-store`). Both are fixed.
+
 **What remains.** The write returns before its push if it blocks a third change of that file, if its host is silent during the open, or if its layout is from an MDS restart before the reclaim of that open.
 
 **Test.** `client/earlier-write-undoes-synced-store` had 8 wrong files of 8 before, and none after.

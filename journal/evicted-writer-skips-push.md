@@ -9,3 +9,15 @@
 **Test.** `TestSaveOfEvictedWriterWaitsForPendingPush` failed 3 of 3 runs before.
 
 **Cost.** A writer without callbacks keeps its layout during that wait, and can be revoked.
+
+## A restart forgot an evicted mount
+
+**Found by** the same record, at seed 203: one old read on a mount, 1.6 s after its eviction and 0.2 s after a restart of the MDS.
+
+**Cause.** The wait for an evicted mount's push lease was only in memory, and its client record was gone.
+
+**Fix.** The MDS stores the rest of that lease, and the next leader delays all saves for that long. The record follows the removal of the client's, so a crash between the two still loses it.
+
+**Test.** `client/restart-forgets-evicted-mount`.
+
+**Cost.** A restart within 5 s after the revocation of a running mount delays saves for up to 5 s. The metadata has a new kind of record, within the unreleased store version.

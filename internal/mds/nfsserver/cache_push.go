@@ -86,11 +86,11 @@ func findChangedRange(arguments nfs4.Args, size uint64) (start, end uint64) {
 
 // hasInheritedPushLease reports whether a mount that this term cannot reach may still rely on the lease of an earlier one.
 func (s *Server) hasInheritedPushLease() bool {
-	return s.sessions.HasInheritedPushLease(time.Since(s.termStartTime))
+	return s.hasReleasedPushLease() || s.sessions.HasInheritedPushLease(time.Since(s.termStartTime))
 }
 
 func (c *compound) mayMissReceiver(file object.FileID) bool {
-	return c.hasInheritedPushLease() && c.opens.MayHaveUnreclaimedReceiver(c.client, file)
+	return c.hasReleasedPushLease() || c.hasInheritedPushLease() && c.opens.MayHaveUnreclaimedReceiver(c.client, file)
 }
 
 // recordChangeInGrace keeps a change for the mounts that have yet to reclaim. Its ctime can be that of a write before this term.

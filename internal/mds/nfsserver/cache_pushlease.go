@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // getPushLeaseStart returns the time that precedes the end of the push lease of client by coherence.PushLeaseDuration.
@@ -34,8 +37,37 @@ func (s *Server) retainPushReceiver(client clientstate.Key) {
 	}
 	if files := s.opens.CollectPushedFiles(client); len(files) > 0 {
 		s.filesByReleasedReceiver.Store(client, files)
-		time.AfterFunc(remaining, func() { s.filesByReleasedReceiver.Delete(client) })
+		key := records.MakeKey(records.PrefixReleasedReceiver, uint64(client))
+		var batch metastore.Batch
+		records.SetValue(&batch, key, &releasedLease{remaining})
+		s.leader.Submit(&batch)
+		time.AfterFunc(remaining, func() {
+			s.filesByReleasedReceiver.Delete(client)
+			records.Delete(s.leader, key)
+		})
 	}
+}
+
+// releasedLease is the record of retainPushReceiver. The client's own record is gone, so nothing else would make the next leader wait.
+type releasedLease struct{ remaining time.Duration }
+
+// CodeXDR implements xdr.Value.
+func (v *releasedLease) CodeXDR(c *xdr.Codec) { xdr.Int64(c, &v.remaining) }
+
+// loadReleasedLeases sets releasedLeaseEnd.
+func (s *Server) loadReleasedLeases() error {
+	return records.ScanValues(s.leader, records.MakeKey(records.PrefixReleasedReceiver), func(key []byte, lease *releasedLease) {
+		end, key := s.termStartTime.Add(lease.remaining), slices.Clone(key)
+		if end.After(s.releasedLeaseEnd) {
+			s.releasedLeaseEnd = end
+		}
+		time.AfterFunc(time.Until(end), func() { records.Delete(s.leader, key) })
+	})
+}
+
+// hasReleasedPushLease reports whether a mount that an earlier term has released may still rely on its lease, for any file.
+func (s *Server) hasReleasedPushLease() bool {
+	return !s.releasedLeaseEnd.IsZero() && time.Now().Before(s.releasedLeaseEnd)
 }
 
 // listPushReceivers returns the clients other than excluded whose kernels can cache file. A push to a released one fails, and so waits for its lease.

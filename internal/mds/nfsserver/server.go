@@ -71,6 +71,8 @@ type Server struct {
 	filesChangedInGrace sync.Map
 	// filesByReleasedReceiver holds a result of CollectPushedFiles for each client of retainPushReceiver.
 	filesByReleasedReceiver sync.Map
+	// releasedLeaseEnd is zero, or the end of the push leases of those clients of earlier terms.
+	releasedLeaseEnd time.Time
 	// reclaimPushCount counts the pushes that reclaims have planned, and that the pusher does not have yet.
 	reclaimPushCount atomic.Int64
 	// followedFiles is explained in recordFollowedFile.
@@ -117,6 +119,9 @@ func New(config Config) (*Server, error) {
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
 	if err := s.undeliveredGrants.loadRecords(config.Leader, config.Sessions.IsInGrace); err != nil {
+		return nil, err
+	}
+	if err := s.loadReleasedLeases(); err != nil {
 		return nil, err
 	}
 	if s.auditLog, err = audit.Open(config.Leader); err != nil {

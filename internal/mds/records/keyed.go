@@ -42,6 +42,7 @@ const (
 	PrefixLinuxLayout       Prefix = 'Y' // client, file: a layout of a Linux host
 	PrefixHiddenTail        Prefix = 'H' // file: a Linux host's flush through the metadata server has left holes
 	PrefixExpiredOpens      Prefix = 'O' // client: the files that it had open when its lease expired
+	PrefixReleasedReceiver  Prefix = 'Z' // client: the rest of the push lease of a mount whose opens were released
 )
 
 // The records of the audit log.
