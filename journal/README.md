@@ -506,6 +506,9 @@ Each section starts with the current design of its mechanism. The decisions that
 - [An earlier write undid a synced store](earlier-write-undoes-synced-store.md)
 - [A truncate was missed by a host that was truncating or opening the file](concurrent-truncates.md)
 - [A record of mappings, transfers, truncates and locks under faults](page-cache-record.md)
+- [An evicted writer's `fsync` returned before its push](evicted-writer-skips-push.md)
+- [A killed mount could not exit](killed-mount-cannot-exit.md)
+- [Bugs of the FUSE mount that no reply or wait prevents (open)](kernel-limits-of-fuse.md)
 - [`access` called a snapshot writable, and a denied `stat` unmounted a nested mount](permission-check-errors.md)
 - [A dead mount refused its successor, and file handles went stale](dead-mount-point-and-file-handles.md)
 - [A refused write was read, and erased a store](refused-write-replaces-cached-data.md)

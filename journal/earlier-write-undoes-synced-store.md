@@ -24,5 +24,5 @@ And a Go writer compared its first write with a size from before its layout (`cl
 
 **Test.** `client/earlier-write-undoes-synced-store` had 8 wrong files of 8 before, and none after.
 
-**Cost.** Each overwrite of such a file waits for its commit, also during an outage. Appends do not. At a load average of 160, 1,000 overwrites of 4 KiB and one `fsync` took 8.6 to 13.7 s instead of 0.07 to 0.13 s, and 0.12 to 0.16 s once the other host had closed the file.
+**Cost.** Each overwrite of such a file waits for its commit, also during an outage. Appends do not. No signal ends the wait of a second writer for the inode's lock meanwhile. At a load average of 160, 1,000 overwrites of 4 KiB and one `fsync` took 8.6 to 13.7 s instead of 0.07 to 0.13 s, and 0.12 to 0.16 s once the other host had closed the file.
 Older clients ignore the flag `0x10000000`.

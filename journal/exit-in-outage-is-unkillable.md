@@ -1,6 +1,6 @@
 # An exiting process cannot be killed during an outage (open)
 
-**Found by** the review of the mount's documented limits. `client/exit-in-outage-is-unkillable` failed in its first run and passed its control.
+**Found by** the review of the mount's documented limits. `client/exit-in-outage-is-unkillable` is an expected failure, and passes its control.
 
 **Cause.** `exit` closes the process's files, and FLUSH waits for their save. `prepare_signal` discards every signal for a process with `SIGNAL_GROUP_EXIT`.
 

@@ -8,6 +8,9 @@
 
 **Cost.** A read into a mapping is not traced in those cases, and so can lose its data like any untraced one.
 
-**Still open, by the code and without a test.** If the program also reuses the pending read's own entry, the other ring's read is the only match again.
+**Still open.** If the program also reuses the pending read's own entry, the other ring's read is the only match again (`client/reused-entry-misplaces-read`, an expected failure).
+
+**A second cause**, found while writing that test: a ring whose entries are in no mapping of it was not seen at all. A pending request in such a ring now makes every read untraced
+(`client/unmapped-ring-misplaces-read`), at the cost of a search of the caller's descriptors for each traced io_uring request.
 
 **Test.** `client/extra-completion-misplaces-read` failed 1 of 1 runs before, and passed 3 of 3 after.

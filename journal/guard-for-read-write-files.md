@@ -20,6 +20,8 @@ At the mount's end it revokes every file fully, because nothing can be saved any
 **Tests.** `client/paused-writer-serves-old-pages` and `client/killed-mount-serves-old-pages`. `client/first-append-in-outage-gets-revoked-offset`, `client/outage-loses-direct-read-into-mapping` and
 `client/first-write-in-outage-gives-eintr`, from the independent test of these fixes, show what the raise broke.
 
+The first of those scripts allowed the guard 60 s for its search of `/proc`. It now runs in a PID namespace without the other tests' processes, and allows nothing.
+
 **Cost.** Page faults and transfers through `O_RDWR` wait after 4 s without the MDS, as the others do. The search took 51 ms for 700 processes, measured with `cat`.
 
 ## A false end of file after a cutoff

@@ -10,7 +10,7 @@ by EXTEND_PUSH_LEASE. The MDS stores it in the client's record, so that the next
 Starting earlier was not built, because renewals leave at most 3 s. Parallel drops would only move the limit.
 
 **Tests.** `TestSaveWaitsForExtendedPushLease` and `TestLeaseExtensionCoversFilesPagesAndMappings`. The tester's `paused-mount-serves-old-large-mapping` and `many-mappings-serve-old-bytes`
-each passed one run. They need gigabytes, and are not in CI.
+passed one run and ten. They need gigabytes, so CI's scripts of those names stop the guard for 2.5 s instead.
 
 **Cost.** A silent mount with a large cache delays a write to its open files for up to 69 s, once. A mount with over 64 MiB of open cached files reads the maps of every process each second.
 The client record has version 6, and the protocol a new operation. With an older MDS, the wait stays at 5 s.

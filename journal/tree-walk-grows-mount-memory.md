@@ -8,7 +8,9 @@
 
 **Fix.** Beyond 16,384 nodes, the mount asks the kernel to prune random ones without cached pages, and beyond 262,144 any that are not open. Those are looked up again, which was not timed.
 
-**Still open before Linux 6.18**, which added `FUSE_NOTIFY_PRUNE`. By reading only: invalidating an entry frees it too, but unmounts whatever is bound onto it, and a
-remount drops the pages of every closed file.
+**Before Linux 6.18**, which added `FUSE_NOTIFY_PRUNE`, a child reconfigures the file system after every 16,384 such nodes. That changes no option, but frees every unused inode, and so
+the pages of every closed file. It needs root. Invalidating entries was not built, because it unmounts whatever is bound onto them.
+
+That has no test in CI, because a guest needs 17 minutes for enough lookups. With limits of 1,024 in a patched build, Linux 6.12 had at most 1,710 inodes during a walk of 4,500 files.
 
 **Test.** `client/tree-walk-grows-mount-memory`.

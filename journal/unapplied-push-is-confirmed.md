@@ -13,7 +13,7 @@
 | A host in `fallocate` read truncated bytes. | It confirmed every resize. | It stays pending for a truncate, whose host confirms the allocation at once. | `client/allocating-host-reads-truncated-bytes` |
 | A mount served old pages after SIGTERM. | Its shutdown closed the files, but kept the lease. | The guard revokes all files first. | `client/terminating-mount-serves-old-pages` |
 
-The large mapping was checked with 160 mappings of 2 GiB (`overwrite-leaves-large-mapping-stale`), which is too much memory for CI.
+The large mapping was checked with 160 mappings of 2 GiB (`overwrite-leaves-large-mapping-stale`), which is too much memory for CI. Its script of that name blocks the drop by a read, and stops the guard.
 
 **A wrong guess.** The timeout first revoked a file beside a writer too. That raised the size during a stalled append, and the readers then waited for its lock.
 
