@@ -77,8 +77,12 @@ func isClosed(channel <-chan struct{}) bool {
 // restartMembers kills and starts only the leader, or all MDS members. In that case it first pauses
 // the followers, so that many changes are in the leader's log but unanswered, and must be replayed.
 func (c *mountedCluster) restartMembers(restartsAll bool) {
-	leader, err := c.FindLeader(c.t.Context())
-	require.NoError(c.t, err)
+	var leader localcluster.Node
+	waitUntil(c.t, "a leader answers", func() bool {
+		var err error
+		leader, err = c.FindLeader(c.t.Context())
+		return err == nil
+	})
 	members := []localcluster.Node{leader}
 	if restartsAll {
 		members = c.NodesOfKind(localcluster.KindMDS)
