@@ -27,7 +27,7 @@ type movableMirror struct {
 }
 
 // excessMover moves mirrors off one server. A family, that is a file with its clones and its versions in
-// snapshots, frees its shared blocks only when its last member leaves. It therefore moves as a whole, to one server.
+// snapshots, frees its shared blocks only when its last member leaves. It therefore moves to one server, in as few parts as possible.
 type excessMover struct {
 	*Scheduler
 	source *serverLoad
@@ -53,7 +53,7 @@ func (s *Scheduler) moveExcess(ctx context.Context, source *serverLoad, loads []
 	for _, origin := range slices.Sorted(maps.Keys(m.membersByOrigin)) {
 		for members := range slices.Chunk(m.membersByOrigin[origin], control.MaxReleaseCount) {
 			if err == nil && m.awaitTurn(ctx) {
-				err = m.moveFamily(ctx, members)
+				err = m.moveMembers(ctx, members, members)
 			}
 		}
 	}
@@ -89,8 +89,11 @@ func (m *excessMover) moveSingleFiles(ctx context.Context, files []object.FileID
 		if !m.awaitTurn(ctx) {
 			break
 		}
-		for _, target := range m.listTargets(mirror.byteCount) {
-			if movedCount, err := m.moveMirrors(ctx, mirrors[index:][:1], target, mirror.byteCount); err != nil {
+		change := usageChange{freedBytes: mirror.byteCount, addedBytes: mirror.byteCount}
+		for _, target := range m.listTargets() {
+			if !m.canTakeMove(target, change) {
+				break
+			} else if movedCount, err := m.moveMirrors(ctx, mirrors[index:][:1], target, change); err != nil {
 				return err
 			} else if movedCount > 0 {
 				break
@@ -133,28 +136,61 @@ func (m *excessMover) estimateReleases(ctx context.Context, mirrors []movableMir
 	return estimate.Releases
 }
 
-func (m *excessMover) measureFreedBytes(ctx context.Context, members []movableMirror) (byteCount uint64) {
+// usageChange is what a move frees on its source, and at most adds to its target.
+type usageChange struct{ freedBytes, addedBytes uint64 }
+
+// measureMove takes some members of family. Deleted after all the others, they would free every block that they have.
+func (m *excessMover) measureMove(ctx context.Context, family, members []movableMirror) (change usageChange) {
 	for _, release := range m.estimateReleases(ctx, members) {
-		byteCount += release.Bytes
+		change.freedBytes += release.Bytes
 	}
-	return byteCount
+	if len(members) == len(family) {
+		return usageChange{change.freedBytes, change.freedBytes}
+	}
+	isMoved := map[object.ID]bool{}
+	for _, member := range members {
+		isMoved[member.id] = true
+	}
+	others := slices.DeleteFunc(slices.Clone(family), func(member movableMirror) bool { return isMoved[member.id] })
+	releases := m.estimateReleases(ctx, append(others, members...))
+	if releases == nil {
+		return usageChange{}
+	}
+	for _, release := range releases[len(others):] {
+		change.addedBytes += release.Bytes
+	}
+	return change
 }
 
-// moveFamily moves the members that one target can take, unless the others would keep most of their blocks on the source.
-func (m *excessMover) moveFamily(ctx context.Context, members []movableMirror) error {
-	familyBytes := m.measureFreedBytes(ctx, members)
-	for _, target := range m.listTargets(familyBytes) {
+// moveMembers moves those of members that one target can take, unless the rest of family
+// would keep half of their blocks on the source. If they are too large for that, it tries each half of them.
+func (m *excessMover) moveMembers(ctx context.Context, family, members []movableMirror) error {
+	var measured []movableMirror
+	var change usageChange
+	isTooLarge := false
+	for _, target := range m.listTargets() {
 		movable := slices.DeleteFunc(slices.Clone(members), func(member movableMirror) bool {
 			return !member.isVerified || slices.ContainsFunc(member.peers, func(peer object.StoreID) bool {
 				return peer == target.store || m.Registry.GetView(peer).SharesDomain(m.Registry.GetView(target.store).Server)
 			})
 		})
-		freedBytes := familyBytes
-		if len(movable) > 0 && len(movable) < len(members) {
-			freedBytes = m.measureFreedBytes(ctx, movable)
+		if len(movable) == 0 {
+			continue
 		}
-		if 2*freedBytes > familyBytes {
-			if movedCount, err := m.moveMirrors(ctx, movable, target, freedBytes); err != nil || movedCount > 0 {
+		if !slices.EqualFunc(movable, measured, func(a, b movableMirror) bool { return a.id == b.id }) {
+			measured, change = movable, m.measureMove(ctx, family, movable)
+		}
+		if 2*change.freedBytes <= change.addedBytes {
+			continue
+		} else if !m.canTakeMove(target, change) {
+			isTooLarge = true
+		} else if movedCount, err := m.moveMirrors(ctx, movable, target, change); err != nil || movedCount > 0 {
+			return err
+		}
+	}
+	for half := range slices.Chunk(members, (len(members)+1)/2) {
+		if isTooLarge && len(members) > 1 && m.awaitTurn(ctx) {
+			if err := m.moveMembers(ctx, family, half); err != nil {
 				return err
 			}
 		}
@@ -162,17 +198,19 @@ func (m *excessMover) moveFamily(ctx context.Context, members []movableMirror) e
 	return nil
 }
 
-// listTargets returns the servers that can take byteCount, the emptiest first. A target never ends up with more excess than the source, so no move is undone.
-func (m *excessMover) listTargets(byteCount uint64) []*serverLoad {
-	targets := slices.DeleteFunc(slices.Clone(m.loads), func(target *serverLoad) bool {
-		return target.excessBytes >= 0 || target.excessBytes+float64(byteCount) > m.source.excessBytes-float64(byteCount)
-	})
+// listTargets returns the servers below their share, the emptiest first.
+func (m *excessMover) listTargets() []*serverLoad {
+	targets := slices.DeleteFunc(slices.Clone(m.loads), func(target *serverLoad) bool { return target.excessBytes >= 0 })
 	slices.SortFunc(targets, func(a, b *serverLoad) int { return cmp.Compare(a.excessBytes, b.excessBytes) })
 	return targets
 }
 
-// moveMirrors starts the moves of mirrors, which together have byteCount.
-func (m *excessMover) moveMirrors(ctx context.Context, mirrors []movableMirror, target *serverLoad, byteCount uint64) (movedCount uint64, err error) {
+// canTakeMove reports whether target ends up with no more excess than the source, so that no move is undone.
+func (m *excessMover) canTakeMove(target *serverLoad, change usageChange) bool {
+	return target.excessBytes+float64(change.addedBytes) <= m.source.excessBytes-float64(change.freedBytes)
+}
+
+func (m *excessMover) moveMirrors(ctx context.Context, mirrors []movableMirror, target *serverLoad, change usageChange) (movedCount uint64, err error) {
 	var avoided []object.StoreID
 	var movedLength uint64
 	for _, view := range m.Registry.ListViews() {
@@ -189,11 +227,11 @@ func (m *excessMover) moveMirrors(ctx context.Context, mirrors []movableMirror, 
 		})
 	}
 	if movedCount > 0 {
-		m.source.excessBytes, target.excessBytes = m.source.excessBytes-float64(byteCount), target.excessBytes+float64(byteCount)
+		m.source.excessBytes, target.excessBytes = m.source.excessBytes-float64(change.freedBytes), target.excessBytes+float64(change.addedBytes)
 		m.rebalancer.mutex.Lock()
 		defer m.rebalancer.mutex.Unlock()
 		m.rebalancer.status.MovedCount += movedCount
-		m.rebalancer.status.MovedBytes += min(byteCount, movedLength)
+		m.rebalancer.status.MovedBytes += min(change.addedBytes, movedLength)
 	}
 	return movedCount, err
 }
