@@ -79,7 +79,10 @@ func (c *Client) Probe(ctx context.Context, request ProbeRequest) (ProbeReply, e
 
 // Fence durably applies a batch of fences.
 func (c *Client) Fence(ctx context.Context, request FenceRequest) (FenceReply, error) {
-	reply, err := callExtendedProcedure[FenceReply](ctx, c, procedureFence, &request)
+	reply, err := callProcedure[FenceReply](ctx, c, procedureFence, &request, nil)
+	if errors.Is(err, rpc.ErrGarbageArgs) {
+		reply, err = callExtendedProcedure[FenceReply](ctx, c, procedureFence, fenceRequestWithoutWrites{&request})
+	}
 	if err == nil && len(reply.Statuses) != len(request.Fences) {
 		return FenceReply{}, fmt.Errorf("%w: %d statuses for %d fences", rpc.ErrMalformed, len(reply.Statuses), len(request.Fences))
 	}

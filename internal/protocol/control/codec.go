@@ -158,6 +158,22 @@ func codeFence(c *xdr.Codec, v *object.Fence) {
 
 // CodeXDR implements xdr.Value.
 func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
+	fenceRequestWithoutWrites{v}.CodeXDR(c)
+	if c.HasMoreFields() {
+		for index := range v.Fences {
+			xdr.Bool(c, &v.Fences[index].ListsWrites)
+			xdr.Uint64(c, &v.Fences[index].LinuxGrantEpoch)
+			if undo := v.Fences[index].Undo; undo != nil {
+				CodeWriteRecords(c, &undo.FencedWrites)
+			}
+		}
+	}
+}
+
+// fenceRequestWithoutWrites is the encoding of the fourth release.
+type fenceRequestWithoutWrites struct{ *FenceRequest }
+
+func (v fenceRequestWithoutWrites) CodeXDR(c *xdr.Codec) {
 	v.codePreviousFields(c)
 	if c.HasMoreFields() {
 		for index := range v.Fences {
@@ -167,15 +183,6 @@ func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
 				xdr.Int64(c, &undo.RevokeTime)
 				xdr.Uint64(c, &undo.SavedSequence)
 				xdr.Uint64(c, &undo.OtherWriterEpoch)
-			}
-		}
-	}
-	if c.HasMoreFields() {
-		for index := range v.Fences {
-			xdr.Bool(c, &v.Fences[index].ListsWrites)
-			xdr.Uint64(c, &v.Fences[index].LinuxGrantEpoch)
-			if undo := v.Fences[index].Undo; undo != nil {
-				CodeWriteRecords(c, &undo.FencedWrites)
 			}
 		}
 	}
