@@ -206,6 +206,17 @@ func (t *transaction) replaceEntry(target *resolution, file *Inode) (orphan obje
 	return orphan, nil
 }
 
+// RemoveFormerName removes location, a name of file, which RestoreName has given another. The trash gets
+// no entry, because that would be a hard link to the live file. It returns ESTALE if location has another file.
+func (n *Namespace) RemoveFormerName(location Location, file object.FileID) (RemoveResult, error) {
+	return n.removeCheckedName(Credentials{}, location, trashDestination{}, nil, func(found *Inode) error {
+		if found.ID != file {
+			return syscall.ESTALE
+		}
+		return nil
+	})
+}
+
 // RestoreAttributes gives the live file the owner, permissions, times and extended attributes of version.
 func (n *Namespace) RestoreAttributes(file, version object.FileID) error {
 	source, err := n.readWholeVersion(version)

@@ -62,6 +62,8 @@ type restoration struct {
 	successorByRoot map[object.FileID]object.FileID
 	// linkedFileByID has the live file that stands for each restored file with several names.
 	linkedFileByID map[object.FileID]object.FileID
+	// renamedFiles has the object.FileID of each live file that has got a name back.
+	renamedFiles sync.Map
 	// removedEntries go last, so that a renamed file can first get its old name back.
 	removedEntries []removedEntry
 	// skippedPrefix starts the paths below the latest directory that is removed or could not be created.
@@ -278,7 +280,10 @@ func (r *restoration) reuseFile(location namespace.Location, file *namespace.Ino
 		return err
 	}
 	defer r.RecordTakeover(&live, file)()
-	_, err = r.restoreName(location, version, file.ID)
+	previous, _ := r.Namespace.Lookup(superuser, location.Directory, location.Name)
+	if _, err = r.restoreName(location, version, file.ID); err == nil && previous.ID != file.ID {
+		r.renamedFiles.Store(file.ID, nil)
+	}
 	return err
 }
 
@@ -316,6 +321,8 @@ func (r *restoration) removeTree(location namespace.Location) error {
 	var result namespace.RemoveResult
 	if successor := r.successorByRoot[inode.ID]; err == nil && successor != 0 {
 		result, err = r.Namespace.RetireAuditRoot(location, inode.ID, successor)
+	} else if _, isRenamed := r.renamedFiles.Load(inode.ID); err == nil && isRenamed {
+		result, err = r.Namespace.RemoveFormerName(location, inode.ID)
 	} else if err == nil {
 		result, err = r.Namespace.Remove(superuser, location.Directory, location.Name, nil)
 	}
