@@ -1,10 +1,12 @@
 package objectstore
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/lru"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -20,12 +22,37 @@ const (
 type blockCounts struct {
 	countByLocation map[location]int32
 	isCounted       map[pageVersion]bool
+	// holderByContent has one counted version for each stored content. It is nil until a copy needs it, and after it has lost an entry.
+	holderByContent map[blockContent]pageVersion
+	// firstCopyTarget is the first object that was copied into the group since the counts entered the cache, or zero.
+	firstCopyTarget object.ID
 }
+
+// blockContent identifies the blocks of a page group that may be equal.
+type blockContent struct{ block, checksum uint64 }
 
 func (c *blockCounts) addPage(current *page, delta int32) {
 	for block := range current.iterateLocations {
 		if c.countByLocation[block] += delta; c.countByLocation[block] == 0 {
 			delete(c.countByLocation, block)
+		}
+	}
+}
+
+// updateHolders follows addPage for version, whose page has blocks.
+func (c *blockCounts) updateHolders(version pageVersion, current *page, blocks span) {
+	for block := blocks.start; block < blocks.end && c.holderByContent != nil; block++ {
+		pointer := current.getPointer(block)
+		content := blockContent{block, pointer.checksum}
+		switch holder, isHeld := c.holderByContent[content]; {
+		case !pointer.isStored():
+		case c.isCounted[version] && !isHeld:
+			c.holderByContent[content] = version
+		case c.isCounted[version] || holder != version:
+		case c.countByLocation[pointer.location] > 0:
+			c.holderByContent = nil // Only a search can tell which other version has it.
+		default:
+			delete(c.holderByContent, content)
 		}
 	}
 }
@@ -46,13 +73,17 @@ func (c *blockCountCache) findCounts(group pageReference) *blockCounts {
 	return c.countsByGroup.Peek(group)
 }
 
-func (c *blockCountCache) storeCounts(group pageReference, counts *blockCounts) {
+func (c *blockCountCache) storeCounts(group pageReference, counts *blockCounts, versionCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.countsByGroup == nil {
 		c.countsByGroup = lru.NewMap[pageReference, *blockCounts](maxCountedBlockCount)
 	}
-	c.countsByGroup.Put(group, counts, len(counts.countByLocation)+len(counts.isCounted)+1)
+	entryCount := len(counts.countByLocation) + len(counts.holderByContent) + len(counts.isCounted) + 1
+	if counts.firstCopyTarget != (object.ID{}) {
+		entryCount = max(entryCount, 2*pageBlocks+3*versionCount) // About what holderByContent will make it.
+	}
+	c.countsByGroup.Put(group, counts, entryCount)
 	for excess, isFound := c.countsByGroup.FindExcess(); isFound && excess != group; excess, isFound = c.countsByGroup.FindExcess() {
 		c.countsByGroup.Remove(excess)
 	}
@@ -67,6 +98,7 @@ func (g *pageGroup) uncountVersion(version pageVersion, current *page) {
 	if counts != nil && counts.isCounted[version] {
 		delete(counts.isCounted, version)
 		counts.addPage(current, -1)
+		counts.updateHolders(version, current, getPageSpan(g.page))
 	}
 	if g.isChanging == nil {
 		g.isChanging = map[pageVersion]bool{}
@@ -74,12 +106,16 @@ func (g *pageGroup) uncountVersion(version pageVersion, current *page) {
 	g.isChanging[version] = true
 }
 
-// loadCounts counts all listed versions except those of g.isChanging.
-func (g *pageGroup) loadCounts() error {
-	counts := g.store.blockCounts.findCounts(g.pageReference)
-	if counts == nil {
-		counts = &blockCounts{countByLocation: map[location]int32{}, isCounted: map[pageVersion]bool{}}
+// loadCounts returns the cached counts of the group, or empty ones.
+func (g *pageGroup) loadCounts() *blockCounts {
+	if counts := g.store.blockCounts.findCounts(g.pageReference); counts != nil {
+		return counts
 	}
+	return &blockCounts{countByLocation: map[location]int32{}, isCounted: map[pageVersion]bool{}}
+}
+
+// completeCounts adds to counts all listed versions except those of g.isChanging.
+func (g *pageGroup) completeCounts(counts *blockCounts) error {
 	for _, listed := range g.versions {
 		if !counts.isCounted[listed.version] && !g.isChanging[listed.version] {
 			current, err := g.getPage(listed.version)
@@ -88,11 +124,53 @@ func (g *pageGroup) loadCounts() error {
 			}
 			counts.isCounted[listed.version] = true
 			counts.addPage(current, 1)
+			counts.updateHolders(listed.version, current, getPageSpan(g.page))
 		}
 	}
 	g.counts = counts
-	g.store.blockCounts.storeCounts(g.pageReference, counts)
+	g.store.blockCounts.storeCounts(g.pageReference, counts, len(g.versions))
 	return nil
+}
+
+// prepareHolders returns the counts with holderByContent for a copy to target, or nil. Filling that map costs several times as much as one search of all
+// versions, so it waits for a second target. The groups of a file that is too large for the cache have left it by then.
+func (g *pageGroup) prepareHolders(target object.ID) *blockCounts {
+	counts := g.loadCounts()
+	counts.firstCopyTarget = cmp.Or(counts.firstCopyTarget, target)
+	if counts.holderByContent == nil && counts.firstCopyTarget != target {
+		clear(counts.countByLocation)
+		clear(counts.isCounted)
+		counts.holderByContent = map[blockContent]pageVersion{}
+	}
+	if g.store.blockCounts.storeCounts(g.pageReference, counts, len(g.versions)); counts.holderByContent == nil {
+		return nil
+	}
+	return counts
+}
+
+// listPossibleHolders returns versions that together have each of blocks whose checksum any version has there, the newest first.
+func (g *pageGroup) listPossibleHolders(target object.ID, blocks span, checksums []uint64) (versions []pageVersion, _ error) {
+	var counts *blockCounts
+	if len(g.versions) >= minCountedVersionCount {
+		counts = g.prepareHolders(target)
+	}
+	if counts == nil {
+		for _, counted := range slices.Backward(g.versions) {
+			versions = append(versions, counted.version)
+		}
+		return versions, nil
+	}
+	if err := g.completeCounts(counts); err != nil {
+		return nil, err
+	}
+	for block := blocks.start; block < blocks.end; block++ {
+		if holder, isHeld := counts.holderByContent[blockContent{block, checksums[block-blocks.start]}]; isHeld {
+			versions = append(versions, holder)
+		}
+	}
+	slices.Sort(versions)
+	slices.Reverse(versions)
+	return slices.Compact(versions), nil
 }
 
 // isLive reports whether a listed version points to the location of pointer, which one has just lost or is about to gain.
@@ -104,7 +182,7 @@ func (g *pageGroup) isLive(block uint64, pointer blockPointer) (bool, error) {
 	searched := g.versions
 	if len(g.versions) >= minCountedVersionCount {
 		if g.counts == nil {
-			if err := g.loadCounts(); err != nil {
+			if err := g.completeCounts(g.loadCounts()); err != nil {
 				return true, err
 			}
 		}

@@ -77,17 +77,21 @@ func (o *lockedObject) writeDeduplicated(r record, chunk span, data []byte) erro
 	return nil
 }
 
-// findBlockRun returns a link for the longest prefix of blocks that one version has. If none has
+// findBlockRun returns a link for the longest prefix of blocks that one of the possible holders has. If none has
 // the first block, the result has linkNone and the span of the blocks that must be written.
 func (o *lockedObject) findBlockRun(blocks span, checksums []uint64, data []byte) (link, error) {
 	group, err := o.store.loadPageGroup(pageReference{o.entry.header.family, blocks.start / pageBlocks})
 	if err != nil {
 		return link{}, err
 	}
+	versions, err := group.listPossibleHolders(o.id, blocks, checksums)
+	if err != nil {
+		return link{}, err
+	}
 	var longest link
 	unmatched := blocks
-	for _, counted := range group.versions {
-		candidate, err := group.getPage(counted.version)
+	for _, version := range versions {
+		candidate, err := group.getPage(version)
 		if err != nil {
 			return link{}, err
 		}
@@ -101,7 +105,7 @@ func (o *lockedObject) findBlockRun(blocks span, checksums []uint64, data []byte
 				return link{}, err
 			}
 			if len(failures) == 0 && bytes.HasPrefix(data, stored) {
-				longest = link{kind: linkBlocks, version: counted.version, span: run}
+				longest = link{kind: linkBlocks, version: version, span: run}
 			}
 		}
 	}
