@@ -15,7 +15,7 @@ import (
 func (n *Namespace) RetireAuditRoot(location Location, root, successor object.FileID) (RemoveResult, error) {
 	n.audit.retiringRoots.Store(root, nil)
 	defer n.audit.retiringRoots.Delete(root)
-	return n.RemoveOfType(Credentials{}, location, TypeDirectory, func(batch *metastore.Batch, removed object.FileID) {
+	return n.RemoveOfType(Credentials{}, location, TypedID{Type: TypeDirectory}, func(batch *metastore.Batch, removed object.FileID) {
 		if removed == root && n.GetAuditRoots()[root] {
 			batch.Set(makeAuditRootKey(root), binary.BigEndian.AppendUint64(nil, uint64(successor)))
 		}

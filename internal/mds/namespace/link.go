@@ -79,18 +79,21 @@ type RemoveResult struct {
 
 // Remove removes name, which may be an empty directory, from directory.
 func (n *Namespace) Remove(caller Credentials, directory object.FileID, name string, hook BatchHook) (RemoveResult, error) {
-	return n.RemoveOfType(caller, Location{directory, name}, AnyType, hook)
+	return n.RemoveOfType(caller, Location{directory, name}, TypedID{Type: AnyType}, hook)
 }
 
-// RemoveOfType is Remove that fails with ErrTypeMismatch unless the file has expectedType.
-func (n *Namespace) RemoveOfType(caller Credentials, location Location, expectedType FileType, hook BatchHook) (RemoveResult, error) {
+// RemoveOfType is Remove that fails with ErrTypeMismatch unless the file has the expected type, and with
+// ErrOtherDirectory unless it has the expected ID or that is 0.
+func (n *Namespace) RemoveOfType(caller Credentials, location Location, expected TypedID, hook BatchHook) (RemoveResult, error) {
 	destination, err := n.findTrashDestination(location)
 	if err != nil {
 		return RemoveResult{}, err
 	}
 	return n.removeCheckedName(caller, location, destination, hook, func(file *Inode) error {
-		if expectedType != AnyType && file.Type != expectedType {
+		if expected.Type != AnyType && file.Type != expected.Type {
 			return ErrTypeMismatch
+		} else if expected.ID != 0 && file.ID != expected.ID {
+			return ErrOtherDirectory
 		}
 		return nil
 	})

@@ -29,17 +29,25 @@ var errAncestorsRequired = errors.New("rename requires the ancestors of the targ
 // Rename atomically moves the file at source to target and replaces any file there. It does nothing
 // if both names refer to one file.
 func (n *Namespace) Rename(caller Credentials, source, target Location, hook BatchHook) (RenameResult, error) {
-	return n.moveEntry(caller, source, target, replaceClosedFile, hook)
+	return n.moveEntry(caller, source, target, replaceClosedFile, 0, hook)
 }
 
 // RenameExclusive is Rename, but returns EEXIST if target exists, even as a name of the same file.
 func (n *Namespace) RenameExclusive(caller Credentials, source, target Location, hook BatchHook) (RenameResult, error) {
-	return n.moveEntry(caller, source, target, replaceNothing, hook)
+	return n.moveEntry(caller, source, target, replaceNothing, 0, hook)
 }
 
 // RenameOverOpenFile is Rename for a target that is open, and that therefore frees no space in its quota yet.
 func (n *Namespace) RenameOverOpenFile(caller Credentials, source, target Location, hook BatchHook) (RenameResult, error) {
-	return n.moveEntry(caller, source, target, replaceOpenFile, hook)
+	return n.moveEntry(caller, source, target, replaceOpenFile, 0, hook)
+}
+
+// ErrOtherDirectory means that a name does not lead to the directory that the caller expects.
+var ErrOtherDirectory = errors.New("the name no longer leads to the expected directory")
+
+// RenameOverDirectory is Rename that fails with ErrOtherDirectory unless target is expected.
+func (n *Namespace) RenameOverDirectory(caller Credentials, source, target Location, expected object.FileID, hook BatchHook) (RenameResult, error) {
+	return n.moveEntry(caller, source, target, replaceClosedFile, expected, hook)
 }
 
 // renameMode is what a rename may find at its target.
@@ -51,8 +59,9 @@ const (
 	replaceNothing
 )
 
-func (n *Namespace) moveEntry(caller Credentials, source, target Location, mode renameMode, hook BatchHook) (RenameResult, error) {
-	result, err := n.tryRename(caller, source, target, mode, nil, nil, hook)
+// moveEntry replaces only expectedTarget, unless that is 0.
+func (n *Namespace) moveEntry(caller Credentials, source, target Location, mode renameMode, expectedTarget object.FileID, hook BatchHook) (RenameResult, error) {
+	result, err := n.tryRename(caller, source, target, mode, expectedTarget, nil, nil, hook)
 	if !errors.Is(err, errAncestorsRequired) {
 		return result, err
 	}
@@ -73,7 +82,7 @@ func (n *Namespace) moveEntry(caller Credentials, source, target Location, mode 
 			formerAncestors = formerAncestors[:lastIndex]
 		}
 	}
-	return n.tryRename(caller, source, target, mode, ancestors, formerAncestors, hook)
+	return n.tryRename(caller, source, target, mode, expectedTarget, ancestors, formerAncestors, hook)
 }
 
 // ListAncestors returns directory and all directories above it. The result is exact only under directoryMoveMutex.
@@ -92,7 +101,7 @@ func (n *Namespace) ListAncestors(directory object.FileID) ([]object.FileID, err
 
 // tryRename returns errAncestorsRequired if it needs targetAncestors and that is nil. A moved directory leaves the subtrees of formerAncestors.
 func (n *Namespace) tryRename(
-	caller Credentials, from, to Location, mode renameMode, targetAncestors, formerAncestors []object.FileID, hook BatchHook,
+	caller Credentials, from, to Location, mode renameMode, expectedTarget object.FileID, targetAncestors, formerAncestors []object.FileID, hook BatchHook,
 ) (result RenameResult, err error) {
 	destination, err := n.findTrashDestination(to)
 	if err != nil {
@@ -106,6 +115,9 @@ func (n *Namespace) tryRename(
 	defer t.release()
 	if source.file == nil {
 		return RenameResult{}, syscall.ENOENT
+	}
+	if expectedTarget != 0 && target.fileID != expectedTarget {
+		return RenameResult{}, ErrOtherDirectory
 	}
 	if mode == replaceNothing && target.file != nil {
 		return RenameResult{}, syscall.EEXIST

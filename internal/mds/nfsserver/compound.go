@@ -80,6 +80,8 @@ type compound struct {
 	attributeResult nfs4.GetAttrResult
 	// typeVerified is the current file of the latest VERIFY or NVERIFY of a type.
 	typeVerified fileCursor
+	// isIDVerified means that this comparison has included the file ID.
+	isIDVerified bool
 	watch        cacheWatch
 	revealed     replyScope
 	usage        compoundUsage

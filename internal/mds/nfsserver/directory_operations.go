@@ -144,7 +144,7 @@ func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, err
 	}
 	location := namespace.Location{Directory: directory, Name: args.Name}
 	result, err := c.removeName(location)
-	if errors.Is(err, namespace.ErrTypeMismatch) {
+	if errors.Is(err, namespace.ErrTypeMismatch) || errors.Is(err, namespace.ErrOtherDirectory) {
 		return nil, nfs4.ErrDelay // The comparison in the repeated compound decides.
 	} else if err != nil {
 		return nil, toUnlinkError(err)
@@ -173,7 +173,16 @@ func (c *compound) removeName(location namespace.Location) (namespace.RemoveResu
 	if err != nil {
 		return namespace.RemoveResult{}, err
 	}
-	return c.namespace.RemoveOfType(c.credentials, location, expectedType, c.recordChange)
+	return c.namespace.RemoveOfType(c.credentials, location, namespace.TypedID{ID: c.findVerifiedDirectory(location), Type: expectedType}, c.recordChange)
+}
+
+// findVerifiedDirectory returns the directory that a comparison of the compound has found at location, or 0. A mount's kernel
+// takes that one for deleted after a change of the name, so the change must not remove another.
+func (c *compound) findVerifiedDirectory(location namespace.Location) object.FileID {
+	if !c.isIDVerified || c.typeVerified.location != location || c.typeVerified.named.Type != namespace.TypeDirectory {
+		return 0
+	}
+	return c.typeVerified.named.ID
 }
 
 func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, error) {
@@ -200,12 +209,18 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 	rename := c.renameWithinQuota
 	if args.IsExclusive {
 		rename = c.namespace.RenameExclusive
+	} else if verified := c.findVerifiedDirectory(target); verified != 0 {
+		rename = func(caller namespace.Credentials, source, target namespace.Location, hook namespace.BatchHook) (namespace.RenameResult, error) {
+			return c.namespace.RenameOverDirectory(caller, source, target, verified, hook)
+		}
 	}
 	finishTracking := c.trackSillyRename(source, target)
 	result, err := rename(c.credentials, source, target, c.recordChange)
 	finishTracking(err)
 	if errors.Is(err, namespace.ErrTypeMismatch) {
 		return nil, nfs4.ErrExist // RFC 8881 section 18.26.3
+	} else if errors.Is(err, namespace.ErrOtherDirectory) {
+		return nil, nfs4.ErrDelay // The comparison in the repeated compound decides.
 	} else if err != nil {
 		return nil, toUnlinkError(err)
 	}

@@ -181,6 +181,29 @@ func TestFileInPrivateDirectoryCannotBeReachedByItsNumber(t *testing.T) {
 }
 
 // A RENAME in the compound stands for another client's change between the comparison and the REMOVE.
+func TestChangeRemovesOnlyTheVerifiedDirectory(t *testing.T) {
+	const root = namespace.RootID
+	for name, change := range map[string]nfs4.Operation{
+		"remove": newOperation(&nfs4.RemoveArgs{Name: "name"}, new(nfs4.RemoveResult)),
+		"rename": newOperation(&nfs4.RenameArgs{OldName: "source", NewName: "name"}, new(nfs4.RenameResult)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := newTestServer(t)
+			server.createInode(root, "source", namespace.TypeDirectory, 0o777)
+			verified := server.createInode(root, "name", namespace.TypeDirectory, 0o777)
+			comparison := &nfs4.VerifyArgs{Attributes: nfs4.Attributes{
+				Mask: nfs4.NewBitmap(nfs4.AttrType, nfs4.AttrFileID), Type: nfs4.TypeDirectory, FileID: uint64(verified),
+			}}
+			require.Equal(t, nfs4.ErrDelay, server.connect("client").call(
+				putFile(root), newOperation(&nfs4.SaveFHArgs{}, nil),
+				newOperation(&nfs4.LookupArgs{Name: "name"}, nil), newOperation(comparison, nil), putFile(root),
+				newOperation(&nfs4.RenameArgs{OldName: "name", NewName: "moved"}, new(nfs4.RenameResult)),
+				newOperation(&nfs4.CreateArgs{Type: nfs4.TypeDirectory, Name: "name"}, new(nfs4.CreateResult)), putFile(root),
+				change))
+		})
+	}
+}
+
 func TestRemoveRequiresTheVerifiedType(t *testing.T) {
 	const root = namespace.RootID
 	directoryType := nfs4.Attributes{Mask: nfs4.NewBitmap(nfs4.AttrType), Type: nfs4.TypeDirectory}

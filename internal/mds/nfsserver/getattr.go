@@ -196,7 +196,7 @@ func (c *compound) compareAttributes(expected *nfs4.Attributes, resultIfEqual, r
 		return nil
 	}
 	if expected.Mask.Has(nfs4.AttrType) {
-		c.typeVerified = c.current
+		c.typeVerified, c.isIDVerified = c.current, expected.Mask.Has(nfs4.AttrFileID)
 	}
 	actual, err := c.executeGetAttr(&nfs4.GetAttrArgs{Mask: expected.Mask})
 	switch {
