@@ -10,7 +10,8 @@ lists as empty on the first host, and refuses creates. A rename over a directory
 **Fix.** The compound verifies the directory's file ID first. If that directory was moved, `rmdir` gives `ENOENT`, which was true after
 the move, and the kernel repeats a rename. If it was deleted, the change runs without the check.
 
-**What remains.** The verification and the change are two operations of one compound. A move and a creation by other hosts can fall between them.
+**A second window.** The verification and the change are two operations of one compound, and a move and a creation could fall between them. The change now checks the verified
+file ID under its own locks, and otherwise gives `NFS4ERR_DELAY`. `TestChangeRemovesOnlyTheVerifiedDirectory` puts both into that compound, and failed without the check.
 
 **Cost.** Three more operations in a rename over a directory.
 

@@ -217,11 +217,12 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 	finishTracking := c.trackSillyRename(source, target)
 	result, err := rename(c.credentials, source, target, c.recordChange)
 	finishTracking(err)
-	if errors.Is(err, namespace.ErrTypeMismatch) {
+	switch {
+	case errors.Is(err, namespace.ErrTypeMismatch):
 		return nil, nfs4.ErrExist // RFC 8881 section 18.26.3
-	} else if errors.Is(err, namespace.ErrOtherDirectory) {
+	case errors.Is(err, namespace.ErrOtherDirectory):
 		return nil, nfs4.ErrDelay // The comparison in the repeated compound decides.
-	} else if err != nil {
+	case err != nil:
 		return nil, toUnlinkError(err)
 	}
 	c.recordRemoval(source, result.Moved)
