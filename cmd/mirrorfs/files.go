@@ -17,6 +17,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/transfer"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 )
 
 // changePaths applies change to every argument. With --json it prints the changed paths under key.
@@ -99,6 +100,8 @@ func removePath(ctx context.Context, files *client.Client, name string, isRecurs
 	if base := path.Base(name); base == "/" || base == "." || base == ".." {
 		return fmt.Errorf("refusing to remove %s: it is the root directory, or its last component is . or .. instead of a name", name)
 	}
+	// The size of a file that a Linux host was writing is unknown while its mirrors are offline.
+	ctx = fsclient.WithProvisionalSize(ctx)
 	info, err := files.Lstat(ctx, name)
 	switch {
 	case err != nil:

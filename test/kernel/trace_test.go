@@ -66,17 +66,52 @@ func (g *guest) requireDataPath(t *testing.T) {
 		require.Empty(t, events.selectEvents(`nfs4_layoutget:|nfs4_pnfs_`))
 		return
 	}
-	// A direct host relays only the files that it has opened with O_RDWR.
+	require.Empty(t, events.selectMisroutedIO())
+}
+
+// selectMisroutedIO returns the I/O of a direct host that has taken the wrong path. A file is relayed from an open with O_RDWR
+// that is its only one for writing, until the last such open ends. It then has no direct write, and otherwise no relayed I/O.
+func (events trace) selectMisroutedIO() (misrouted trace) {
 	getFileID := regexp.MustCompile(` fileid=\S+`).FindString
-	isMappableByFileID := map[string]bool{}
-	for _, event := range events.selectEvents(`nfs4_open_file: .* fmode=READ\|WRITE`) {
-		isMappableByFileID[getFileID(event)] = true
+	isWriteOpen := regexp.MustCompile(`nfs4_open_file: error=0 .* fmode=(READ\|)?WRITE`).MatchString
+	isLastWriteClose := regexp.MustCompile(`nfs4_close: .* fmode=(closed|READ) `).MatchString
+	isFallback := regexp.MustCompile(fallbackPattern).MatchString
+	// isRelayedByFileID has an entry for each file that is open for writing.
+	isRelayedByFileID := map[string]bool{}
+	for _, event := range events {
+		fileID := getFileID(event)
+		switch isRelayed, isOpen := isRelayedByFileID[fileID]; {
+		case isWriteOpen(event) && !isOpen:
+			isRelayedByFileID[fileID] = strings.Contains(event, " fmode=READ|WRITE")
+		case isLastWriteClose(event):
+			delete(isRelayedByFileID, fileID)
+		case isFallback(event) && !isRelayed, strings.Contains(event, "nfs4_pnfs_write:") && isRelayed:
+			misrouted = append(misrouted, event)
+		}
 	}
-	require.Empty(t, slices.DeleteFunc(events.selectEvents(fallbackPattern), func(event string) bool { return isMappableByFileID[getFileID(event)] }))
+	return misrouted
 }
 
 // selectEvents returns the events that match the regular expression pattern.
 func (events trace) selectEvents(pattern string) trace {
 	expression := regexp.MustCompile(pattern)
 	return slices.DeleteFunc(slices.Clone(events), func(event string) bool { return !expression.MatchString(event) })
+}
+
+func TestOnlyFirstReadWriteOpenPermitsRelayedIO(t *testing.T) {
+	const (
+		openWriteOnly = "nfs4_open_file: error=0 (OK) flags=1 () fmode=WRITE fileid=00:1a:7 fhandle=0x1"
+		openReadWrite = "nfs4_open_file: error=0 (OK) flags=2 () fmode=READ|WRITE fileid=00:1a:7 fhandle=0x1"
+		closeFile     = "nfs4_close: error=0 (OK) fmode=closed fileid=00:1a:7 fhandle=0x1"
+		relayedWrite  = "nfs4_write: error=0 (OK) fileid=00:1a:7 fhandle=0x1"
+		directWrite   = "nfs4_pnfs_write: error=0 (OK) fileid=00:1a:7 fhandle=0x1"
+	)
+	require.Empty(t, trace{openReadWrite, openWriteOnly, relayedWrite, closeFile, openWriteOnly, openReadWrite, directWrite}.selectMisroutedIO())
+	for _, events := range []trace{
+		{openWriteOnly, openReadWrite, relayedWrite},
+		{openReadWrite, closeFile, openWriteOnly, relayedWrite},
+		{openReadWrite, directWrite},
+	} {
+		require.Equal(t, events[len(events)-1:], events.selectMisroutedIO())
+	}
 }
