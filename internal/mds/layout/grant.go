@@ -127,6 +127,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			if err := checkRecall(); err != nil {
 				return err
 			}
+			if isFlushing && hasCrossedWriteGrant(entry, client, args.StateID) {
+				return errCrossedGrant
+			}
 			if entry.Barrier.IndirectGrants[client] != nil {
 				return errFlushInterrupted // A concurrent LAYOUTGET of the host has been diverted.
 			}
@@ -164,7 +167,10 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			}
 			return err
 		})
-		if isFlushing && errors.Is(err, recovery.ErrMustWait) && m.isContended(entry, client) {
+		if errors.Is(err, errCrossedGrant) {
+			m.SleepUnlocked(entry, crossedGrantDelay)
+			return nil, nfs4.ErrOldStateID
+		} else if isFlushing && errors.Is(err, recovery.ErrMustWait) && m.isContended(entry, client) {
 			return m.divertFlush(ctx, entry, client)
 		} else if isFlushing {
 			m.marks.RecordFlushResult(entry, client, err)

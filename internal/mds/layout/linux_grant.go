@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"errors"
 	"strconv"
 	"time"
 
@@ -21,7 +22,21 @@ const (
 	writeTimeTimeout = 250 * time.Millisecond
 	// unlimitedHold protects a grant from waiters until watchWriter ends the hold.
 	unlimitedHold = 100 * 365 * 24 * time.Hour
+	// crossedGrantDelay separates the repetitions of a LAYOUTGET with errCrossedGrant.
+	crossedGrantDelay   = 5 * time.Millisecond
+	crossedGrantTimeout = 10 * time.Second
 )
+
+// errCrossedGrant refuses a LAYOUTGET that a Linux host has sent before it had the reply with its write layout. A second grant would
+// cancel the writes under the first. After NFS4ERR_OLD_STATEID the host looks for a cached layout, without a wait that an exit could skip.
+var errCrossedGrant = errors.New("a write layout is on its way to the host")
+
+// hasCrossedWriteGrant reports whether errCrossedGrant applies. After crossedGrantTimeout the host may have discarded that reply, and gets a repeated grant.
+func hasCrossedWriteGrant(entry *filestate.Entry, client clientstate.Key, stateID nfs4.StateID) bool {
+	layout := findLayout(entry, client, stateID)
+	return layout != nil && layout.HasWrite && layout.LinuxGrant != nil && entry.File.IsHeldBy(client) &&
+		layout.PrecedesGrant(stateID.Sequence) && time.Since(layout.LinuxGrant.Time) < crossedGrantTimeout
+}
 
 // beginLinuxGrant returns the record of a grant to a Linux host, and states its policy in body.
 func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key, granted recovery.Grant, isForFlush bool, body *nfs4.FlexFilesLayout) *flushbarrier.Grant {
