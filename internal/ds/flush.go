@@ -78,8 +78,7 @@ type flush struct {
 	calls *callSequence
 	// hasSeveralConnections means that the WRITEs of the current flush came on more than one connection.
 	hasSeveralConnections bool
-	// hasSoleWriteAfterIdle means that only one WRITE has arrived since object.WriteBackIdlePeriod without a request.
-	hasSoleWriteAfterIdle bool
+	writeBack             writeBackState
 	reservation           reservation
 	// readableSize is the highest size that the MDS has stated for a read layout.
 	readableSize uint64
@@ -132,7 +131,6 @@ func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle, 
 		}
 		f.hasSeveralConnections = f.isFlushing() && (f.hasSeveralConnections || f.calls != calls)
 		f.calls = calls
-		f.recordWriteStart()
 		f.policy = max(f.policy, policy)
 		f.requestCount++
 		if isRetransmission := t.countedWrites.storeValue(flushWrite{key, request.XID}, struct{}{}); !isRetransmission {

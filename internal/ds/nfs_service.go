@@ -192,6 +192,7 @@ func (c *nfsConnection) trackWrite(ctx context.Context, request *rpc.Request, ha
 	}
 	c.awaitAnnouncedFence(ctx, handle)
 	endOffset := getEndOffset(extents)
+	c.flushes.recordWriteStart(handle, extents[0].Offset)
 	err := c.flushes.beginWrite(request, handle, c.calls, c.store.GetInfo)
 	if err == nil {
 		err = c.admitWrite(ctx, request, handle, endOffset)
@@ -282,8 +283,11 @@ func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
 		return
 	}
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
+	verifier := c.getVerifier()
 	if err == nil {
-		c.reportWriteBack(ctx, request, handle)
+		if c.reportWriteBack(ctx, request, handle) {
+			verifier[0]++
+		}
 		err = c.flushes.trackCommit(ctx, request, handle, func() error {
 			err := c.commitObject(getAccount(request), handle)
 			if c.mayBeIndirect(request, err) {
@@ -296,7 +300,7 @@ func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
 		request.Drop()
 		return
 	}
-	result := nfs3.CommitResult{Status: convertToStatus(err), Verifier: c.getVerifier()}
+	result := nfs3.CommitResult{Status: convertToStatus(err), Verifier: verifier}
 	result.CodeXDR(request.BeginReply())
 	request.SendReply()
 }

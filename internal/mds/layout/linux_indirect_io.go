@@ -36,7 +36,9 @@ func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectC
 	case object.IndirectGetSize:
 		return m.getReadableSize(ctx, entry, call.EndOffset)
 	case object.IndirectReportWriteBack:
-		m.checkDeclaration(entry, call)
+		if m.checkDeclaration(entry, call) {
+			result.Outcome = object.IndirectDone
+		}
 		return result
 	}
 	client, grant := entry.Barrier.FindIndirectGrant(call.Epoch)

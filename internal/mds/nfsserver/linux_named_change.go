@@ -62,8 +62,12 @@ func (c *compound) refuseRename(args *nfs4.RenameArgs) bool {
 	if strings.HasPrefix(args.NewName, sillyrename.Prefix) {
 		return false
 	}
+	refusePath := func(directory object.FileID, name string) bool {
+		pathFiles := c.listPathFiles(directory)
+		return c.nameHistory.RefuseRename(time.Now(), c.client, namespace.Location{Directory: directory, Name: name}, pathFiles)
+	}
 	// One refusal counts for both paths.
-	isSourceStale, isTargetStale := c.refuseChange(c.saved.file, args.OldName), c.refuseChange(c.current.file, args.NewName)
+	isSourceStale, isTargetStale := refusePath(c.saved.file, args.OldName), refusePath(c.current.file, args.NewName)
 	return (isSourceStale || isTargetStale) && !c.mayBeMovedAside(args.NewName)
 }
 
@@ -77,13 +81,18 @@ func (c *compound) mayBeMovedAside(name string) bool {
 	return err != nil || !isEnd || slices.ContainsFunc(entries, func(entry namespace.Entry) bool { return strings.HasPrefix(entry.Name, sillyrename.Prefix) })
 }
 
-// refuseChange is namecache.History.RefuseChange for name in target, on a path through target and its ancestors.
+// refuseChange is namecache.History.RefuseChange for name in target.
 func (c *compound) refuseChange(target object.FileID, name string) bool {
-	var pathFiles []object.FileID
+	pathFiles := c.listPathFiles(target)
+	return c.nameHistory.RefuseChange(time.Now(), c.client, namespace.Location{Directory: target, Name: name}, pathFiles)
+}
+
+// listPathFiles returns target and its ancestors, whose forgotten removals it adds to the history.
+func (c *compound) listPathFiles(target object.FileID) (pathFiles []object.FileID) {
 	for file := target; file != 0 && file != namespace.RootID && len(pathFiles) < maxPathDepth; {
 		inode, _ := c.namespace.GetInode(file) // A removed directory has no parent.
 		c.nameHistory.AddForgottenRemovals(&inode)
 		pathFiles, file = append(pathFiles, file), inode.Parent
 	}
-	return c.nameHistory.RefuseChange(time.Now(), c.client, namespace.Location{Directory: target, Name: name}, pathFiles)
+	return pathFiles
 }

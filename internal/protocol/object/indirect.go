@@ -2,7 +2,7 @@ package object
 
 import "time"
 
-// WriteBackIdlePeriod precedes the WRITE of an IndirectReportWriteBack. It is below the 30 s for which Linux keeps a page dirty.
+// WriteBackIdlePeriod precedes the WRITE of an IndirectReportWriteBack. It is below the 30 s for which Linux can keep a page dirty.
 const WriteBackIdlePeriod = 10 * time.Second
 
 // IndirectProcedure is the kind of an IndirectCall.
@@ -18,7 +18,8 @@ const (
 	// IndirectGetSize asks for the file's size on behalf of a direct read up to EndOffset.
 	IndirectGetSize IndirectProcedure = "get_size"
 	// IndirectReportWriteBack tells of a direct flush that is a single unstable WRITE, after WriteBackIdlePeriod without
-	// a request. Only Linux's periodic write-back sends one, because a call's flush of a single WRITE is stable. Its result is ignored.
+	// a request. Only Linux's flusher thread sends one, because a call's flush of a single WRITE is stable. IndirectDone
+	// asks for a probe: a wrong verifier in the reply to the COMMIT, after which Linux repeats that durable write.
 	IndirectReportWriteBack IndirectProcedure = "report_write_back"
 )
 
@@ -37,6 +38,8 @@ type IndirectCall struct {
 	Data       []byte `json:"data,omitempty"`
 	// EndOffset is, for an IndirectCommit, the end of the writes that it covers, or zero if that is unknown.
 	EndOffset uint64 `json:"end_offset,omitempty"`
+	// FollowsProbe means that the WRITE of an IndirectReportWriteBack is the first since a probe, and has the probed offset.
+	FollowsProbe bool `json:"follows_probe,omitempty"`
 }
 
 // IndirectCallID is equal for a call and its retransmissions.

@@ -34,7 +34,16 @@ func (h *History) RecordDirectoryLookup(now time.Time, client clientstate.Key, d
 //
 // Each removal therefore refuses one call for each target, and no call that has just had that status. Forgotten
 // removals refuse only one in all, because a further restart would refuse the repetition of any call that is in progress.
-func (h *History) RefuseChange(now time.Time, client clientstate.Key, target namespace.Location, pathFiles []object.FileID) (isRefused bool) {
+func (h *History) RefuseChange(now time.Time, client clientstate.Key, target namespace.Location, pathFiles []object.FileID) bool {
+	return h.refuseChange(now, client, target, pathFiles, true)
+}
+
+// RefuseRename is RefuseChange without the forgotten removals. Their refusal would fail a call that was refused before the restart.
+func (h *History) RefuseRename(now time.Time, client clientstate.Key, target namespace.Location, pathFiles []object.FileID) bool {
+	return h.refuseChange(now, client, target, pathFiles, false)
+}
+
+func (h *History) refuseChange(now time.Time, client clientstate.Key, target namespace.Location, pathFiles []object.FileID, includesForgotten bool) (isRefused bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	getAge := func(location namespace.Location) time.Duration {
@@ -45,7 +54,7 @@ func (h *History) RefuseChange(now time.Time, client clientstate.Key, target nam
 	staleHandleAge := getAge(namespace.Location{Name: staleHandleName})
 	var refusals []namespace.Location
 	for _, file := range pathFiles {
-		dueRefusals, removalTime := h.listDueRefusals(now, client, file, targetRefusal)
+		dueRefusals, removalTime := h.listDueRefusals(now, client, file, targetRefusal, includesForgotten)
 		if refusals = append(refusals, dueRefusals...); len(dueRefusals) == 0 || getAge(targetRefusal) < pathWalkTimeout {
 			continue
 		}
@@ -74,7 +83,7 @@ func (h *History) RefuseChange(now time.Time, client clientstate.Key, target nam
 // listDueRefusals returns the location of a refusal's observation for each removal of a name of file that has yet to cause one.
 // latestTime is that of the latest such removal that is not forgotten.
 func (h *History) listDueRefusals(
-	now time.Time, client clientstate.Key, file object.FileID, targetRefusal namespace.Location,
+	now time.Time, client clientstate.Key, file object.FileID, targetRefusal namespace.Location, includesForgotten bool,
 ) (refusals []namespace.Location, latestTime time.Time) {
 	history, found := h.historyByFile.Get(file)
 	if !found {
@@ -87,7 +96,7 @@ func (h *History) listDueRefusals(
 			refusal = namespace.Location{Directory: file, Name: refusedChangePrefix}
 		}
 		isNew := removal.time.After(h.getObservationTime(client, refusal)) && !removal.time.After(now)
-		if isNew && !hasExpiredName(attempt, removal) && h.mayUseName(attempt, removal) {
+		if isNew && (includesForgotten || !removal.isForgotten()) && !hasExpiredName(attempt, removal) && h.mayUseName(attempt, removal) {
 			if refusals = append(refusals, refusal); !removal.isForgotten() && removal.time.After(latestTime) {
 				latestTime = removal.time
 			}
