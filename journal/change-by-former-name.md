@@ -25,6 +25,10 @@ Entries are ordered by hash, so the MDS reads one page of the directory, and exe
 
 `linux/rename-by-former-name-moves-archived-file` failed before, and passes. So do the scripts of the two regressions.
 
+**A regression.** The independent test of this fix found that a job whose working directory is below the renamed one has each rename refused once. The forgotten removal then refused the repetition
+in 7 of 10 restarts, which gave `ESTALE` (`linux/restart-fails-refused-rename`). Forgotten removals now refuse no RENAME, so that case stays open (`linux/rename-after-restart-moves-archived-file`).
+A durable record of each outstanding refusal would allow both, and end the same error for the other calls. It was not built.
+
 ## The second call
 
 A call by a former name sends the same request as one by the valid name or a relative path, and Linux accepts one refusal for each. The MDS cannot tell a repetition from the next call, except by time.

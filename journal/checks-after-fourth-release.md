@@ -32,7 +32,7 @@ Each group of fixes had regressions that its own tests had missed.
 |---|---|
 | `mds/audit-of-other-tree-stalls-cluster` | It compares CPU time. The finder's script limited the duration and the elections, and passes too. |
 | `ds/deleted-versions-block-freeing-of-space` | It has a timeout of 60 s in place of the finder's limit of 30 s. |
-| `requireDataPath` in `test/kernel` | It exempts every file that is opened with `O_RDWR`, also those that still use layouts. |
+| `requireDataPath` in `test/kernel` | It exempted every file that is opened with `O_RDWR`, also those that still use layouts. It now follows each file's opens and closes. |
 | `TestRollbackByOneChangeIsReplayedOrRefused` | It deletes the file `origin`, so it no longer covers a copy of the files. |
 | `TestRevokedWriterRepeatsAnUndoneWrite` | Its former input no longer causes an undo, so it uses another. |
 

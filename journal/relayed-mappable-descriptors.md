@@ -12,7 +12,10 @@ Its file then needs no mark and no wait after a size refresh or a restart, which
 Linux can [hang](linux-fallback-hang.md) in a flush that moves to the MDS halfway, so all of a host's write descriptors of one file follow the first. A reclaim does not tell that choice, so the open's record has it.
 A LAYOUTGET for a flush shows that a threshold was not applied, and ends the assumption.
 
-**Still open:** a descriptor with `O_RDWR` that is opened while the host writes that file under layouts. Relaying it was not tried, because of that hang. The marks remain for it.
+**Still open:** a descriptor with `O_RDWR` that is opened while the host writes that file under layouts. The marks remain for it.
+A prototype gave that descriptor the threshold too. `linux/mapped-close-after-write-only-open-loses-stores` passed its one run, and five runs of 60 or 150 s with concurrent writes, stores and closes had no hang.
+It was not kept. By the source, a flush takes the path of its first page, so one that starts at a page of the `O_WRONLY` descriptor still carries the stores under the layout. If a recall meets it, the next page falls back
+halfway, which is that hang, and each relayed WRITE causes a recall. A safe version must recall the layout during the OPEN and grant no mirrored one afterwards. The 27 scripts that reach the marks through this case would then need another trigger.
 
 **After a lease expiry.** The independent test of the mounts found that the reopen forgot the choice. A later mapping used layouts and lost 11 of 16 MiB, and the relayed descriptor made other hosts wait for 80 s.
 The record of the expired opens now lists the relayed files (`linux/expired-lease-loses-later-mapped-stores`).

@@ -12,7 +12,9 @@ waits for a server that has only timed out, and then continues with that size.
 
 **Cost.** `stat` of such a file waits beyond the timeout, until a mirror returns or the operator declares them dead.
 The independent test of this fix found that `rm` and `mv` wait too, and that a waiting `stat` blocks its directory on Linux. That is open
-(`linux/timed-out-mirrors-block-removal`), and no fix was attempted. This fix stays, because the loss was worse.
+(`linux/timed-out-mirrors-block-removal`), and this fix stays, because the loss was worse.
+`mirrorfs rm` now asks for a provisional size, and no longer waits; that script names it if it does. `rm` on a mount calls `stat`, whose size must be right. A Linux LOOKUP without the size was rejected from the source:
+`nfs_update_inode` would renew the cached one.
 
 **The same mistake elsewhere.** The size also ignored [the Linux writes on a partial mirror](partial-mirror-hides-synced-size.md), and
 [sequence witnesses](late-witness-confirms-nothing.md) counted as lost after a timeout.
