@@ -170,7 +170,8 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		if errors.Is(err, errCrossedGrant) {
 			m.SleepUnlocked(entry, crossedGrantDelay)
 			return nil, nfs4.ErrOldStateID
-		} else if isFlushing && errors.Is(err, recovery.ErrMustWait) && m.isContended(entry, client) {
+		}
+		if isFlushing && errors.Is(err, recovery.ErrMustWait) && m.isContended(entry, client) {
 			return m.divertFlush(ctx, entry, client)
 		} else if isFlushing {
 			m.marks.RecordFlushResult(entry, client, err)
