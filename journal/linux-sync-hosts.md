@@ -52,7 +52,7 @@ The first design was withdrawn, because one forgotten mount option lost data wit
   It covers the longest mirror, which a repair can make the size. With the shortest, 2 of 65 rounds of `linux/eight-flushes-exceed-quota` exceeded the quota. The exemption was the wrong guess again.
 - An error status from the DS would also make Linux repeat the write. It was rejected, because each report would start a repair.
 - Granting no layout while less than 1 GiB is left would give `EDQUOT` for every flush below that size, and need no exemption. It was not built: the MDS would carry
-  all data of small quotas, and reaching that threshold would recall every writer.
+  all data of small quotas, and reaching that threshold would recall every writer. It would also relay the `O_WRONLY` files of correct hosts, and a single `write` of up to 2 GiB could still cross the limit.
 
 ## A false declaration
 

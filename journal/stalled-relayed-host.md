@@ -1,7 +1,8 @@
 # A follower read zeros while a relayed host was stalled
 
 - **Found by** CI on a loaded machine: `linux/follower-of-large-copy-gets-zeros` read 53 MiB of zeros, and `linux/header-write-reveals-hidden-tail` 2 MiB. Neither run was traced.
-  With the guest stopped for 4.5 s after each second, the second script failed in 2 of 2 runs.
+  With the guest stopped for 4.5 s after each second, each script failed in 2 of 2 runs. With the fix, the second passed both, and the first was ended after 500 s.
+  With a stop after every 3 to 6 s, the first failed its one run before, and passed 2 of 2.
 - **Cause:** a COMMIT, a grant and a reader each took a hole for part of a sparse file after 2 s [without a WRITE for it](overtaken-relayed-write.md). That is the wall clock,
   so a pause of the host, of its link or of the MDS gave the same result.
 
