@@ -15,3 +15,16 @@ replaces a test that required the error. The overload of `history/server-loss-in
 **Cost.** After a restart, a slow client with unsaved writes delays the other writers of those files by up to 25 s instead of 3 s. A bit of the reclaiming OPEN has a new meaning, and a file's record can hold a second absent writer.
 
 **Failed attempt.** The statement was first a RECLAIM_LAYOUT with epoch 0, which failed `TestWiresharkDecodesEveryPacket`. An MDS of the fourth release would refuse a private bit, so it uses a hint that is ignored.
+
+## The overload, reproduced
+
+With the script bound to two cores beside 16 busy loops, 109, 1,501 and 1,145 of its 6,000 writers failed. A debug build showed that every expired reservation had the 3 s of a writer without unsaved writes.
+
+**Cause.** The client's statement was only in memory, and a file without an intent leaves the memory at once. That is every file whose writer was between two grants at the restart.
+
+**Fix.** The statement is stored with the reservation. `TestWriterBetweenGrantsSurvivesLateRequestAfterRestart` failed before.
+`TestReservationTimeoutStartsAfterGraceOfItsWriter` now expects 5 s instead of 3 s, because the MDS remembers that its writer has unsaved writes.
+
+**Result.** In three runs under that load, 1, 0 and 1 writers failed, with calls of up to 46 s. Both runs with a failure had timeouts that had used up the 20 s by which messages extend them.
+That is the [limit for a stalled client](slow-client-loses-writes.md#what-remains), which keeps one that cannot receive from blocking a file. The second also had 11 expiries after 3 s, so its cause is not certain:
+a commit ends the statement, although it may cover only some of the writes.

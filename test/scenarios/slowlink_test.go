@@ -100,6 +100,22 @@ func TestWriterSurvivesLateRequestAfterRestart(t *testing.T) {
 	requireLateGrant(t, host, writer, other)
 }
 
+// The writer is between two grants at the restart, so nothing keeps its file in the memory of the MDS after its reclaim.
+func TestWriterBetweenGrantsSurvivesLateRequestAfterRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, RecallTimeout: 3 * time.Second})
+	host := c.NewScriptedClient("writer")
+	writer := host.CreateFile("file", []byte("saved"))
+	writer.ReportErrors(writer.Devices[0])
+	writer.ReturnLayout()
+	c.WaitUntilVerified()
+	c.RestartMDS()
+	host.Connect()
+	writer.DeclareUnsavedWrites()
+	host.CompleteReclaim()
+	requireLateGrant(t, host, writer, c.NewScriptedClient("other").OpenFile("file"))
+}
+
 // requireLateGrant checks that the next grant stays reserved for writer while its host sends heartbeats for replyDelay.
 func requireLateGrant(t *testing.T, host *harness.ScriptedClient, writer, other *harness.ScriptedFile) {
 	deadline := time.Now().Add(replyDelay)

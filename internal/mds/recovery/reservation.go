@@ -85,6 +85,7 @@ func (q *grantQueue) endReservation(client clientstate.Key) {
 func (q *grantQueue) reserveNextGrant(client clientstate.Key) {
 	if client != ServerWriter && q.reservation.usedDuration < maxReservedDuration {
 		q.InterruptedWriter, q.AbsentWriter = client, AbsentWriter{}
+		q.isWriterExpectedBack = q.isWriterExpectedBack || q.unsavedReclaimer == client
 		q.markChanged()
 	}
 }
@@ -177,19 +178,18 @@ func (q *grantQueue) getRecallTimeout() time.Duration {
 
 // RecordUnsavedWrites records that client, which is reclaiming, still has writes to the file that it has not saved.
 func (q *grantQueue) RecordUnsavedWrites(client clientstate.Key) {
-	if q.IsHeldBy(client) || q.InterruptedWriter == client {
+	if q.IsHeldBy(client) {
 		q.unsavedReclaimer = client
 	}
-}
-
-// hasUnsavedWrites reports whether the interrupted writer is known to need its reserved grant.
-func (q *grantQueue) hasUnsavedWrites() bool {
-	return q.reservation.willRepeat || q.unsavedReclaimer == q.InterruptedWriter && q.unsavedReclaimer != 0
+	// A file without an intent does not stay in memory, so this statement must be in its record.
+	if q.InterruptedWriter == client {
+		q.setWriterExpectedBack(true)
+	}
 }
 
 // getReservationTimeout gives a writer that is known to have unsaved writes as long as if it had kept its layout.
 func (q *grantQueue) getReservationTimeout() time.Duration {
-	if q.hasUnsavedWrites() {
+	if q.isWriterExpectedBack {
 		return max(q.timing.ReservationTimeout, q.timing.RecallTimeout)
 	}
 	return q.timing.ReservationTimeout
@@ -219,7 +219,7 @@ func (q *grantQueue) extendByActivity(deadline time.Time, client clientstate.Key
 func (q *grantQueue) updateReservationDeadline(now time.Time) time.Time {
 	deadline := cmp.Or(q.reservation.deadline, now.Add(q.getReservationTimeout()))
 	deadline = q.extendByReplyDelay(deadline, q.InterruptedWriter, q.getReservationTimeout())
-	if q.hasUnsavedWrites() {
+	if q.isWriterExpectedBack {
 		deadline = q.extendByActivity(deadline, q.InterruptedWriter, q.getReservationTimeout())
 	}
 	// A writer in grace may not have found the new leader yet, so its timeout has not started.

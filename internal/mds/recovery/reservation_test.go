@@ -182,7 +182,7 @@ func TestReservationTimeoutStartsAfterGraceOfItsWriter(t *testing.T) {
 	for index := range 3 {
 		isInGrace = index < 2
 		action := f.Plan()
-		require.Equal(t, f.now.Add(timing.ReservationTimeout), action.Until)
+		require.Equal(t, f.now.Add(timing.RecallTimeout), action.Until, "the timeout of a writer with unsaved writes")
 		f.requireNoGrant(otherWriter)
 		f.now = action.Until
 	}
