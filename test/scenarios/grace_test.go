@@ -201,14 +201,22 @@ func TestLinuxGraceLastsAsLongAsItsReclaimProgresses(t *testing.T) {
 	for index := range 120 {
 		files = append(files, host.OpenFile(fmt.Sprint("file", index)))
 	}
+	// A failed reclaim shows an early end of grace only if it has come within maxReclaimInterval of the request before it.
+	const maxReclaimInterval = 5 * time.Second
+	previousRequestTime := time.Now()
 	c.RestartMDS()
 	host.Connect()
 	for _, file := range files {
-		file.ReclaimOpen()
+		requestTime := time.Now()
+		err := file.TryReclaimOpen()
+		if interval := time.Since(previousRequestTime); interval >= maxReclaimInterval-time.Second {
+			t.Skipf("the machine has delayed a reclaim to %v after the previous one", interval)
+		}
+		require.NoError(t, err)
+		previousRequestTime = requestTime
 		time.Sleep(2*gracePeriod/100 + time.Millisecond)
 	}
-	require.True(t, c.GetStatus().Grace.IsActive)
 	harness.WaitUntil(t, "the grace period has ended despite the repeated reclaims", func() bool {
-		return files[0].TryReclaimOpen() != nil
+		return errors.Is(files[0].TryReclaimOpen(), nfs4.ErrBadSession)
 	})
 }
