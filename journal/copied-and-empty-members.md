@@ -37,6 +37,11 @@ Both are touched and synced before their first use. `TestPreparedSegmentHasEqual
 
 Checking every segment was rejected: after a `chown -R`, each start would count as a copy until the log had been compacted.
 
+**New bug.** The independent test of this fix ran backups that restore the atime. `cpio -a` rounds the mtime of `origin` down, which made every later start count as a copy
+(`mds/backup-run-is-taken-for-copy`). Only a later mtime now counts, and the reason for the wait names the copy.
+Such a backup after the member's last write leaves exactly what `cp -a` of the same files leaves, so no rule can tell them apart. With one of two domains down, that start waits
+(`mds/stopped-member-backup-is-taken-for-copy`). The rule was kept, because a wait is better than old metadata.
+
 **What remains.** `cp -r` over a witness's file is not detected, because its record is written all the time and holds no clock. That matters only in the case of
 [two old members](divergent-members.md). `TestWitnessFromInPlaceCopyDoesNotOutvoteCurrentMember` has `cp -a` in that case, and failed before.
 

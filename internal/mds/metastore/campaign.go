@@ -220,5 +220,8 @@ func (n *node) describeMissingWitnesses(current *campaign) string {
 	if len(current.votes) < len(n.config.listVoterIDs()) {
 		remedy = "start them, or the third member"
 	}
+	if n.isDirectoryCopy {
+		remedy += "; a start needs more of them because this member's files were copied, or changed as by chown or a backup that restores the atime"
+	}
 	return fmt.Sprintf("too few witnesses confirm the metadata, because [%s] do not answer; %s", strings.Join(names, ", "), remedy)
 }

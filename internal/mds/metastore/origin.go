@@ -41,7 +41,8 @@ func (c *Config) loadOrigin() error {
 	if _, err := fmt.Fscan(file, &storedTime); err != nil {
 		c.markOriginal() // It is damaged.
 	}
-	c.isDirectoryCopy = storedTime != 0 && (storedTime != durabledir.ReadBirthTime(file) || storedTime != durabledir.ReadModifyTime(file))
+	// A backup that restores the atime can round the mtime down.
+	c.isDirectoryCopy = storedTime != 0 && (storedTime != durabledir.ReadBirthTime(file) || storedTime < durabledir.ReadModifyTime(file))
 	return nil
 }
 
