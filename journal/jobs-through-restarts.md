@@ -10,3 +10,15 @@ The benchmark's clients only create, write, rename and delete, so it missed that
 - All readers had `O_RDONLY`, which the mount's guard protects. Half now have `O_RDWR`.
 
 The load's 1,200 clients are Go clients. As many mount processes were not tried.
+
+## Runs at the lab's counts
+
+All had `--rate 6000`, on tmpfs and 32 cores at load averages of 150 to 350. The rate of 60,000 was not run.
+
+| Version of the test | Result |
+|---|---|
+| The first | Passed, with 4,151 saved writes/s and 4 restarts. It waited for its slow jobs, so probably only one restart fell within the load. |
+| With at most 10 s of waiting for the jobs | The test itself failed, because one status call timed out. It now repeats that call. |
+| The present one | Passed: 10 restarts, 7,354 steps of 128 jobs, and 1,020 saved writes/s. |
+
+In the first run, 6 of the 1,200 clients left their records at the MDS when they closed, so later grace periods waited for them. `Close` gives the MDS only 1 s to release the lease.
