@@ -40,3 +40,16 @@ func TestAgeIgnoresTheClockOfOtherTerms(t *testing.T) {
 	history, _ = runTerm(-day, time.Hour)
 	require.Equal(t, time.Hour, history.GetAge(latest), "a time that the clock has shown twice")
 }
+
+// This is a documented limit: that clock cannot be told from a short outage. See journal/wall-clock-steps.md.
+func TestAgeIncludesSmallLeadOfNextLeadersClock(t *testing.T) {
+	_, leader := metastoretest.OpenLeader(t, t.TempDir())
+	const lead = 90 * time.Second
+	wallTime := time.Unix(1_800_000_000, 0)
+	previous, err := Load(leader, func() time.Time { return wallTime })
+	require.NoError(t, err)
+	timestamp := previous.ReadClock().UnixNano()
+	next, err := Load(leader, func() time.Time { return wallTime.Add(lead) })
+	require.NoError(t, err)
+	require.Equal(t, lead, next.GetAge(timestamp))
+}
