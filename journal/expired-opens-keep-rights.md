@@ -24,3 +24,4 @@ now the last attempt (`access/earlier-expiry-lets-root-squash-end-open-file`). A
 
 **A regression, found by the same test.** The record outlasts the recovery, so a confined host could close a file and open it anew outside its path for a lease period. Only an OPEN that is marked as a
 recovery now gets that access (`access/confined-host-reopens-closed-file-outside`). Dropping the right at the close would miss a file that was closed during the outage.
+The attempt as root lacked that mark at first, which failed a file after a missed grace period (`access/missed-grace-fails-moved-file-of-confined-host`).

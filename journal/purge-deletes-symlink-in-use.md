@@ -23,4 +23,4 @@ match itself still equals that of `find -atime`. The deletion of one hard link r
 
 **A moved directory.** The independent test of this fix staged a directory with `mv`, which changes no ctime below it. A directory's own ctime follows each change of its entries, also those of
 the purge, and "ctime after mtime" ends with the job's first output. So a directory now stores the time of its latest move to another parent, in 8 optional bytes of namespace
-format 10. Moves before the upgrade are unknown. `operator/purge-takes-moved-directory` shows it.
+format 10. The directories above the purged path count too, which the first version missed. Moves before the upgrade are unknown. `operator/purge-takes-moved-directory` shows it.

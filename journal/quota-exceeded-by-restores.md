@@ -11,4 +11,4 @@
 | `trash restore` | Break scripts that follow the manual, and leave a deleted file to expire because its space has been used again. Both commands need the cluster key, which can also raise the limit. |
 | A removed file that is reclaimed after a [second restart](removed-file-fills-quota-in-grace.md) | Lose an open file. It is uncounted only until its close. |
 
-**Test.** `operator/restores-exceed-quota` is an expected failure.
+**Tests.** `operator/restores-exceed-quota`, `operator/snapshot-restore-exceeds-quota` and `access/second-restart-uncounts-removed-file` are expected failures.

@@ -145,7 +145,7 @@ type openTask struct {
 func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
 	args := t.file.state.client.newOpenArgs(t.file, t.claim)
 	args.Owner.ClientID = compound.ClientID
-	if t.method == reopenAsOwner {
+	if t.method >= reopenAsOwner {
 		args.ShareAccess |= nfs4.ShareAccessAsOwner
 	}
 	if t.hasUnsavedWrites {

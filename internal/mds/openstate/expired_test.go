@@ -9,6 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -38,4 +39,16 @@ func TestExpiredOpenIgnoresTheClockOfThePreviousLeader(t *testing.T) {
 	table := loadTable(t, leader, fakeEnvironment{})
 	require.NoError(t, table.SweepExpiredOpens(func(string) bool { return false }, time.Second))
 	require.True(t, table.HasExpiredOpen(testFile))
+}
+
+// This is a known issue; see journal/expired-locks.md.
+func TestShareDenialEndsWithTheLease(t *testing.T) {
+	table := loadTable(t, metastoretest.NewLeader(t), fakeEnvironment{})
+	_, err := table.Open(OpenRequest{Client: holderKey, File: testFile, Access: ShareRead, Deny: ShareWrite})
+	require.NoError(t, err)
+	writeRequest := OpenRequest{Client: holderKey + 1, File: testFile, Access: ShareWrite}
+	require.ErrorIs(t, table.CheckOpen(writeRequest), nfs4.ErrShareDenied)
+	table.RecordExpiry(holderKey, "holder", 1)
+	require.NoError(t, table.ReleaseClient(holderKey))
+	require.NoError(t, table.CheckOpen(writeRequest))
 }

@@ -60,7 +60,18 @@ func (b *Backend) readTreeRoot(query *admin.TreeQuery, builder *treePageBuilder)
 		}
 	}
 	builder.addFile(namespace.Location{Name: path.Base(path.Clean(string(query.Path)))}, &root)
-	return nil
+	if query.Filter == nil || query.Filter.UnaccessedFor == nil || len(builder.page.Entries) == 0 {
+		return nil
+	}
+	// The walk visits no directory above its root.
+	parent, err := b.Namespace.ResolvePath(path.Dir(path.Clean(string(query.Path))))
+	for ; err == nil && parent.ID != namespace.RootID && !namespace.IsInSnapshot(parent.ID); parent, err = b.Namespace.GetInode(parent.Parent) {
+		if builder.wasMovedRecently(&parent) {
+			builder.page.Entries[0].IsRecent = true
+			break
+		}
+	}
+	return err
 }
 
 func (b *Backend) readTreeEntries(cursors []admin.TreeCursor, builder *treePageBuilder) error {
@@ -98,14 +109,19 @@ func (p *treePageBuilder) addFile(location namespace.Location, inode *namespace.
 		entry.FileVersion, entry.ModifyTime = admin.FileVersion(inode.GetVersion()), inode.ModifyTime
 		if p.filter.UnaccessedFor != nil && !isDirectory {
 			entry.IsRecent, entry.HasOtherLinks = p.getLeastAge(inode.ChangeTime) < *p.filter.UnaccessedFor, inode.LinkCount > 1
-		} else if p.filter.UnaccessedFor != nil && inode.MoveTime != 0 {
-			entry.IsRecent = p.getLeastAge(inode.MoveTime) < *p.filter.UnaccessedFor
+		} else if p.filter.UnaccessedFor != nil {
+			entry.IsRecent = p.wasMovedRecently(inode)
 		}
 	case !isDirectory && inode.LinkCount == 1:
 		p.page.UsageByUID[inode.UID] = p.page.UsageByUID[inode.UID].Add(admin.QuotaAmount{Bytes: entry.Size, FileCount: 1})
 		return
 	}
 	p.page.Entries = append(p.page.Entries, entry)
+}
+
+// wasMovedRecently requires FileFilter.UnaccessedFor.
+func (p *treePageBuilder) wasMovedRecently(directory *namespace.Inode) bool {
+	return directory.MoveTime != 0 && p.getLeastAge(directory.MoveTime) < *p.filter.UnaccessedFor
 }
 
 // getLeastAge keeps a wall clock that is ahead from making a file look old.
