@@ -19,7 +19,7 @@ class Counters:
         self.started, self.saved = context.RawArray("q", count), context.RawArray("q", count)
 
 table, index, markers, ledger, log = Counters(SLOT_COUNT), Counters(SLOT_COUNT), Counters(HOST_COUNT), Counters(RECORD_COUNT), Counters(1)
-truncates = Counters(HOST_COUNT)
+truncates, save_times = Counters(HOST_COUNT), context.RawArray("d", SLOT_COUNT)
 call_counts, is_finished, findings = context.RawArray("q", 64), context.RawValue("b"), context.SimpleQueue()
 
 def record_finding(kind, host, name, start_time, text):
@@ -58,7 +58,7 @@ def change_table(host, generator):
                 os.close(descriptor)
                 descriptor, mapping = open_mapping(host, "table", os.O_RDWR, TABLE_SIZE)
             for slot in list(unsaved):
-                table.saved[slot] = unsaved.pop(slot)
+                save_times[slot], table.saved[slot] = time.monotonic(), unsaved.pop(slot)
         elif call == "resize":
             truncate_table(host, descriptor, TABLE_SIZE + generator.randrange(0, 20000, WORD.size))
         elif call == "allocate":
@@ -123,7 +123,8 @@ def check_slots(host, name, counters, method, read_content):
         return record_finding("short read", host, name, start_time, f"{method} gave {len(content)} bytes")
     for slot in range(SLOT_COUNT):
         if not saved[slot] <= (value := WORD.unpack_from(content, slot * SLOT_SIZE)[0]) <= counters.started[slot]:
-            return record_finding("old bytes", host, name, start_time, f"{method} gave {value} in slot {slot}, saved {saved[slot]}")
+            return record_finding("old bytes", host, name, start_time, f"{method} gave {value} in slot {slot}, saved {saved[slot]}" + ", during a truncate" * is_truncating + (
+                f", {start_time - save_times[slot]:.3f} s after that save" if name == "table" else ""))
     for writer, offset in enumerate(range(TABLE_SIZE, len(content) - WORD.size + 1, 4096)[:HOST_COUNT]):
         if 0 < (value := WORD.unpack_from(content, offset)[0]) <= truncated[writer]:
             # Only the first marker shares a page with the slots.
