@@ -49,3 +49,27 @@ func TestSaveOfEvictedWriterWaitsForPendingPush(t *testing.T) {
 	kernel.handleFirstPush()
 	require.NoError(t, evictionErr)
 }
+
+// The server releases the state of an evicted client only after its requests have ended.
+func TestRestartKeepsPushLeaseOfEvictedMountWithRunningRequest(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	writer := createFile(t, cluster.NewClient(client.Options{}), "file")
+	busyKernel := new(announcedKernel)
+	busyKernel.isBusy.Store(true)
+	defer busyKernel.isBusy.Store(false)
+	busy, evicted := cluster.NewClient(client.Options{CachesDirectories: true}), cluster.NewClient(client.Options{CachesDirectories: true, Name: "evicted"})
+	(*fsclient.Client)(busy).SetKernelCache(busyKernel)
+	(*fsclient.Client)(evicted).SetKernelCache(new(announcedKernel))
+	createFile(t, busy, "truncated")
+	openFile(t, evicted, "file", os.O_RDONLY)
+	renewalTime := time.Now()
+	require.NoError(t, (*fsclient.Client)(evicted).RenewLease(t.Context()))
+	go func() { _ = evicted.Truncate(t.Context(), "truncated", 1) }() // The end of the test cancels it.
+	require.Eventually(t, busyKernel.hasAnnouncement.Load, waitTimeout, pollInterval)
+
+	require.NoError(t, cluster.Admin().EvictClient(t.Context(), "evicted"))
+	cluster.RestartNode("mds0")
+	writeAt(t, writer, []byte("data"), 0)
+	require.NoError(t, writer.Sync())
+	require.GreaterOrEqual(t, time.Since(renewalTime), coherence.PushLeaseDuration)
+}

@@ -57,6 +57,6 @@ def inject_fault(kind, host, seconds):
         time.sleep(seconds)
         cutoffs[host].clear()
     elif kind == "evict":
-        run_command("evict", f"host{host}")
+        run_program("mirrorfs", "evict", f"host{host}", "--cluster", cluster_directory)  # It fails if the mount has not yet returned from its last eviction.
     else:
         run_command("node", "restart", "mds0" if kind == "restart-mds" else f"ds{host}")

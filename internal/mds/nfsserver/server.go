@@ -194,6 +194,12 @@ type stateKeeper struct{ server *Server }
 
 func (k stateKeeper) HasState(client clientstate.Key) bool { return k.server.opens.HasState(client) }
 
+func (k stateKeeper) RetainPushReceiver(client clientstate.Key) {
+	if k.server.awaitFiles() == nil {
+		k.server.retainPushReceiver(client)
+	}
+}
+
 // ReleaseClient revokes the layouts first, so that Layouts.CheckExclusion delays
 // the next holder of a lock until the previous holder is fenced.
 func (k stateKeeper) ReleaseClient(client clientstate.Key) {

@@ -317,6 +317,9 @@ func (m *Manager) removeClient(c *client) {
 	for _, s := range c.getSessions() {
 		m.removeSession(s)
 	}
+	if c.receivesPushes.Load() {
+		m.afterUnlock = append(m.afterUnlock, func() { m.keeper.RetainPushReceiver(c.key) })
+	}
 	m.afterUnlock = append(m.afterUnlock, func() { m.dropClientReference(c) })
 }
 

@@ -74,6 +74,8 @@ type StateKeeper interface {
 	RecordExpiry(client clientstate.Key, ownerID string, identity clientstate.Identity)
 	// RecordMissedGrace precedes the end of the grace period of a client that has not reclaimed. It must not block.
 	RecordMissedGrace(client clientstate.Key, ownerID string)
+	// RetainPushReceiver follows the removal of a client at once, whereas ReleaseClient waits for its requests in progress.
+	RetainPushReceiver(client clientstate.Key)
 	// ReleaseClient discards the state of client. It is called once, without a
 	// lock of the Manager, after the removal of the client's record was
 	// submitted and its last request has ended.

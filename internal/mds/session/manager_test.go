@@ -81,6 +81,8 @@ func (*fixture) RecordExpiry(clientstate.Key, string, clientstate.Identity) {}
 
 func (*fixture) RecordMissedGrace(clientstate.Key, string) {}
 
+func (*fixture) RetainPushReceiver(clientstate.Key) {}
+
 func (f *fixture) ReleaseClient(clientstate.Key) { f.releaseCount.Add(1) }
 
 func (f *fixture) advanceTime(duration time.Duration) {
