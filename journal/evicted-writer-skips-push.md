@@ -21,3 +21,5 @@
 **Test.** `client/restart-forgets-evicted-mount`.
 
 **Cost.** A restart within 5 s after the revocation of a running mount delays saves for up to 5 s. The metadata has a new kind of record, within the unreleased store version.
+
+The independent test of that fix found the reverse order: an eviction in grace ended the wait for the mount's inherited lease. All saves now wait for the rest of it (`client/eviction-in-grace-forgets-push-lease`).

@@ -37,14 +37,32 @@ func (s *Server) retainPushReceiver(client clientstate.Key) {
 	}
 	if files := s.opens.CollectPushedFiles(client); len(files) > 0 {
 		s.filesByReleasedReceiver.Store(client, files)
-		key := records.MakeKey(records.PrefixReleasedReceiver, uint64(client))
-		var batch metastore.Batch
-		records.SetValue(&batch, key, &releasedLease{remaining})
-		s.leader.Submit(&batch)
-		time.AfterFunc(remaining, func() {
-			s.filesByReleasedReceiver.Delete(client)
-			records.Delete(s.leader, key)
-		})
+		s.storeReleasedLease(client, remaining)
+		time.AfterFunc(remaining, func() { s.filesByReleasedReceiver.Delete(client) })
+	}
+}
+
+// RetainInheritedPushLease makes all saves wait, because the files of client are unknown.
+func (k stateKeeper) RetainInheritedPushLease(client clientstate.Key, extension time.Duration) {
+	end := k.server.termStartTime.Add(coherence.PushLeaseDuration + extension)
+	if remaining := time.Until(end); remaining > 0 {
+		k.server.raiseReleasedLeaseEnd(end)
+		k.server.storeReleasedLease(client, remaining)
+	}
+}
+
+func (s *Server) storeReleasedLease(client clientstate.Key, remaining time.Duration) {
+	key := records.MakeKey(records.PrefixReleasedReceiver, uint64(client))
+	var batch metastore.Batch
+	records.SetValue(&batch, key, &releasedLease{remaining})
+	s.leader.Submit(&batch)
+	time.AfterFunc(remaining, func() { records.Delete(s.leader, key) })
+}
+
+// raiseReleasedLeaseEnd is called at the start of the term, or under the mutex of the sessions.
+func (s *Server) raiseReleasedLeaseEnd(end time.Time) {
+	if previous := s.releasedLeaseEnd.Load(); previous == nil || end.After(*previous) {
+		s.releasedLeaseEnd.Store(&end)
 	}
 }
 
@@ -58,16 +76,15 @@ func (v *releasedLease) CodeXDR(c *xdr.Codec) { xdr.Int64(c, &v.remaining) }
 func (s *Server) loadReleasedLeases() error {
 	return records.ScanValues(s.leader, records.MakeKey(records.PrefixReleasedReceiver), func(key []byte, lease *releasedLease) {
 		end, key := s.termStartTime.Add(lease.remaining), slices.Clone(key)
-		if end.After(s.releasedLeaseEnd) {
-			s.releasedLeaseEnd = end
-		}
+		s.raiseReleasedLeaseEnd(end)
 		time.AfterFunc(time.Until(end), func() { records.Delete(s.leader, key) })
 	})
 }
 
-// hasReleasedPushLease reports whether a mount that an earlier term has released may still rely on its lease, for any file.
+// hasReleasedPushLease reports whether a released mount of an earlier term may still rely on its lease, for any file.
 func (s *Server) hasReleasedPushLease() bool {
-	return !s.releasedLeaseEnd.IsZero() && time.Now().Before(s.releasedLeaseEnd)
+	end := s.releasedLeaseEnd.Load()
+	return end != nil && time.Now().Before(*end)
 }
 
 // listPushReceivers returns the clients other than excluded whose kernels can cache file. A push to a released one fails, and so waits for its lease.

@@ -71,8 +71,8 @@ type Server struct {
 	filesChangedInGrace sync.Map
 	// filesByReleasedReceiver holds a result of CollectPushedFiles for each client of retainPushReceiver.
 	filesByReleasedReceiver sync.Map
-	// releasedLeaseEnd is zero, or the end of the push leases of those clients of earlier terms.
-	releasedLeaseEnd time.Time
+	// releasedLeaseEnd is nil, or the end of the push leases of those clients of earlier terms.
+	releasedLeaseEnd atomic.Pointer[time.Time]
 	// reclaimPushCount counts the pushes that reclaims have planned, and that the pusher does not have yet.
 	reclaimPushCount atomic.Int64
 	// followedFiles is explained in recordFollowedFile.

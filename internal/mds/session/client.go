@@ -304,6 +304,13 @@ func (m *Manager) revokeClient(c *client, reason string) {
 	m.removeClient(c)
 }
 
+// retainInheritedPushLease precedes the revocation of a client that may be running, after which HasInheritedPushLease omits c.
+func (m *Manager) retainInheritedPushLease(c *client) {
+	if c.receivesPushes.Load() && c.isInGrace.Load() {
+		m.keeper.RetainInheritedPushLease(c.key, time.Duration(c.pushLeaseExtension.Load()))
+	}
+}
+
 // removeClient submits the removal of the record first. Batches commit in
 // order, so whatever another client gains from it is never durable earlier.
 func (m *Manager) removeClient(c *client) {

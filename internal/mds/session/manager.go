@@ -76,6 +76,8 @@ type StateKeeper interface {
 	RecordMissedGrace(client clientstate.Key, ownerID string)
 	// RetainPushReceiver follows the removal of a client at once, whereas ReleaseClient waits for its requests in progress.
 	RetainPushReceiver(client clientstate.Key)
+	// RetainInheritedPushLease precedes the revocation of a mount that has not reclaimed its opens. It must not call the Manager.
+	RetainInheritedPushLease(client clientstate.Key, extension time.Duration)
 	// ReleaseClient discards the state of client. It is called once, without a
 	// lock of the Manager, after the removal of the client's record was
 	// submitted and its last request has ended.
@@ -240,6 +242,7 @@ func (m *Manager) EvictClient(name string) error {
 	defer m.unlock()
 	for _, c := range m.confirmedByOwner {
 		if c.formatName() == name {
+			m.retainInheritedPushLease(c)
 			m.revokeClient(c, "evicted by the operator")
 			return nil
 		}

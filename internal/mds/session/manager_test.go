@@ -83,6 +83,8 @@ func (*fixture) RecordMissedGrace(clientstate.Key, string) {}
 
 func (*fixture) RetainPushReceiver(clientstate.Key) {}
 
+func (*fixture) RetainInheritedPushLease(clientstate.Key, time.Duration) {}
+
 func (f *fixture) ReleaseClient(clientstate.Key) { f.releaseCount.Add(1) }
 
 func (f *fixture) advanceTime(duration time.Duration) {

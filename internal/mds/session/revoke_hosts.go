@@ -32,6 +32,7 @@ func (m *Manager) revokeClientByKey(key clientstate.Key, reason string) (found b
 		if m.grace.HasClient(key) {
 			m.keeper.RecordMissedGrace(key, c.owner)
 		}
+		m.retainInheritedPushLease(c)
 		m.expireClientAs(c, 0, reason)
 	}
 	return c != nil
