@@ -36,12 +36,13 @@ func (t *mirrorTrust) isHealingOver() bool {
 	return t.hasDamagedSource() && !t.hasNewBlockSource() || t.round.stalledVersion == t.environment.GetRegistryVersion()
 }
 
-// confirmPartialMirror lets a restarted partial mirror join layouts again after a finished copy from a damaged
-// source, which it can never equal. The copy has replaced every block for which the source could reveal a
-// rollback. A mirror with an UnfencedState stays suspect: the other blocks may hold revoked writes.
-func (t *mirrorTrust) confirmPartialMirror(mirror *Mirror) {
+// confirmSuspectMirror lets a restarted mirror join layouts again after a finished copy from a damaged source, which it can never equal.
+// The copy has replaced every block for which the source could reveal a rollback. A complete mirror must also have failed to supply the other
+// blocks, so that it has no old version of them. A mirror with an UnfencedState stays suspect: the other blocks may hold revoked writes.
+func (t *mirrorTrust) confirmSuspectMirror(mirror, source *Mirror) {
+	sharesDamage := mirror.IsComplete() && mirror.round.hasHealed && mirror.round.status.DamagedBlockCount >= source.round.status.DamagedBlockCount
 	isCurrentPartial := mirror.Coverage == CoveragePartial && mirror.ReceivesWrites()
-	if isCurrentPartial && mirror.IsSuspect && mirror.round.isExhausted && mirror.canSupplyData() {
+	if (isCurrentPartial || sharesDamage) && mirror.IsSuspect && mirror.round.isExhausted && mirror.canSupplyData() {
 		mirror.IsSuspect = false
 		mirror.clearUnwitnessedWrites()
 		t.markChanged()

@@ -63,7 +63,7 @@ func (p *repairPlanner) planRepair() Action {
 			p.trust.publish(mirror)
 			mirror.isDamageReported = mirror.isDamaged()
 		}
-		p.trust.confirmPartialMirror(mirror)
+		p.trust.confirmSuspectMirror(mirror, source)
 		switch {
 		case !p.placer.isRetained(mirror):
 		case isIdentical || mirror.round.isExhausted:
@@ -114,7 +114,7 @@ func (p *repairPlanner) isUnfinishedPartialMirror(mirror *Mirror) bool {
 	return mirror.Coverage == CoveragePartial && mirror.ReceivesWrites() && canTakeCopy
 }
 
-// canConfirmByCopy reports whether a finished copy would let confirmPartialMirror accept mirror.
+// canConfirmByCopy reports whether a finished copy would let confirmSuspectMirror accept mirror.
 func (p *repairPlanner) canConfirmByCopy(mirror *Mirror) bool {
 	return p.isUnfinishedPartialMirror(mirror) && mirror.IsSuspect && mirror.canSupplyData()
 }
