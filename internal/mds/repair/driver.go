@@ -39,8 +39,9 @@ func (s *Scheduler) startDriver(entry *filestate.Entry, onExit func()) {
 	}
 	d := &driver{Scheduler: s, entry: entry, wake: make(chan struct{}, 1)}
 	entry.Driver = d.wake
-	// The reservations of existing targets ended with an earlier driver or term.
-	if bytesByStore := entry.File.EstimateTargetSpace(); bytesByStore != nil {
+	// The reservations of existing targets ended with an earlier driver or term, except those of reserveOfflineTargets.
+	_, hasReservation := s.offlineTargetsByFile.LoadAndDelete(entry.File.ID)
+	if bytesByStore := entry.File.EstimateTargetSpace(); bytesByStore != nil || hasReservation {
 		s.Registry.ReplaceReservedSpace(entry.File.ID, bytesByStore)
 		d.hasEstimatedSpace = true
 	}
@@ -55,6 +56,7 @@ func (s *Scheduler) startDriver(entry *filestate.Entry, onExit func()) {
 			s.Registry.ReplaceReservedSpace(entry.File.ID, nil) // No usage report is pending.
 		}
 		s.Registry.ReleaseSpace(entry.File.ID)
+		s.reserveOfflineTargets(entry)
 		entry.Driver = nil
 		entry.WakeWaiters()
 		s.Files.Unlock(entry)

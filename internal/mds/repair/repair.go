@@ -40,6 +40,8 @@ type Scheduler struct {
 	rebalancer  rebalancer
 	// reportedDamage maps a store to the damageVersion of its last complete scan.
 	reportedDamage sync.Map
+	// offlineTargetsByFile maps each file that has reserved space without a driver to the states of the servers that it waits for.
+	offlineTargetsByFile sync.Map
 
 	mutex     sync.Mutex
 	copySlots map[copyClass]*copySlots
