@@ -168,8 +168,12 @@ func TestServerAnnouncesItselfUntilItSucceedsAndAgainWhenProbesCease(t *testing.
 		}
 		return errors.New("no leader")
 	}})
-	require.Equal(t, s.identity, <-announcements)
-	require.Equal(t, s.identity, <-announcements)
+	for range 2 {
+		// The records that an idle store writes raise its sequence number at any time.
+		announced := <-announcements
+		announced.Sequence = s.identity.Sequence
+		require.Equal(t, s.identity, announced)
+	}
 	require.NoError(t, s.admitTerm(1))
 	s.sendProbe()
 	<-announcements // may have begun before the probe
