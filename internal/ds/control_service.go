@@ -73,7 +73,7 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 	writes, writeCount := make([][]object.WriteRecord, len(fences)), 0
 	for index, fence := range request.Fences {
 		if fence.ListsWrites && writeCount+object.MaxWriteRecordCount <= control.MaxReplyWriteCount {
-			writes[index] = s.store.ListWrites(fence.Object)
+			writes[index] = s.listWrites(fence.Object)
 			writeCount += len(writes[index])
 		}
 		s.truncates.RecordFence(fence)
@@ -97,6 +97,17 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 	}
 	s.events.recordFences(request.Fences, infos)
 	return reply, nil
+}
+
+// listWrites precedes a fence, which makes the store forget the writes.
+func (s controlService) listWrites(id object.ID) []object.WriteRecord {
+	writes := s.store.ListWrites(id)
+	if len(writes) > 0 {
+		s.listedWrites.storeValue(id, writes)
+		return writes
+	}
+	writes, _ = s.listedWrites.loadValue(id)
+	return writes
 }
 
 func (s controlService) Copy(ctx context.Context, request control.CopyRequest) (object.CopyResult, error) {

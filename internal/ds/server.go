@@ -37,6 +37,8 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 	// maxCopySourceBytes limits the data that this server has read for the targets of copies and not yet sent.
 	maxCopySourceBytes = 64 << 20
+	// listedWritesCapacity limits Server.listedWrites to 12 MiB.
+	listedWritesCapacity = 512
 	// truncateSlotCount makes the table of truncates 1.5 MiB. It is prime, so serials with a common stride use all slots.
 	truncateSlotCount = 65521
 )
@@ -56,11 +58,13 @@ type server struct {
 	writes    *writeFilter
 	flushes   flushTable
 	truncates fencing.TruncateTable
-	leases    leaseTable
-	confirmer *writeConfirmer
-	throttle  *throttle.Throttle
-	copies    *mirrorcopy.Service
-	events    *eventRecorder
+	// listedWrites keeps the latest answers to object.Fence.ListsWrites, for a fence that is repeated because its reply or the MDS was lost.
+	listedWrites *recentMap[object.ID, []object.WriteRecord]
+	leases       leaseTable
+	confirmer    *writeConfirmer
+	throttle     *throttle.Throttle
+	copies       *mirrorcopy.Service
+	events       *eventRecorder
 	// requestMemory is for NFS connections only, so that control calls never wait behind client data.
 	requestMemory    *rpc.MemoryPool
 	copySourceMemory *rpc.MemoryPool
@@ -135,14 +139,15 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 
 	s := &server{
 		config: config, boot: boot, store: store, state: state, confirmer: confirmer, startTime: time.Now(),
-		admission: &admissionGate{boot: boot, state: state},
-		witness:   witnessService{store.GetID(), witnessstore.New(config.getFileSystem(), config.Directory, config.Logger)},
-		signer:    filehandle.NewSigner(config.Key),
-		authority: hostcert.NewAuthority(config.Key),
-		writes:    newWriteFilter(),
-		truncates: fencing.NewTruncateTable(truncateSlotCount),
-		throttle:  throttle.New(config.MinimumCopyBytesPerSecond),
-		events:    newEventRecorder(eventWriter, boot, config.Logger),
+		admission:    &admissionGate{boot: boot, state: state},
+		witness:      witnessService{store.GetID(), witnessstore.New(config.getFileSystem(), config.Directory, config.Logger)},
+		signer:       filehandle.NewSigner(config.Key),
+		authority:    hostcert.NewAuthority(config.Key),
+		writes:       newWriteFilter(),
+		truncates:    fencing.NewTruncateTable(truncateSlotCount),
+		listedWrites: newRecentMap[object.ID, []object.WriteRecord](listedWritesCapacity),
+		throttle:     throttle.New(config.MinimumCopyBytesPerSecond),
+		events:       newEventRecorder(eventWriter, boot, config.Logger),
 	}
 	s.witness.records.UseFastDirectory(store.GetFastDirectory())
 	defer s.witness.records.Close()

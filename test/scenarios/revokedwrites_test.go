@@ -154,6 +154,28 @@ func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
 	c.requireIntact(files)
 }
 
+// The MDS repeats a fence whose reply it has not stored. Without the list, an undo would remove writes that both mirrors had.
+func TestRepeatedFenceListsTheSameWrites(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	file := c.NewScriptedClient("writer").CreateFile("file", []byte("saved"))
+	c.WriteMirrors(file.Mirrors, 0, []byte("later"))
+	mirror := c.ExplainFile("file").Mirrors[0]
+	server, term := c.getServerStatus(mirror.ServerName), c.GetStatus().Term
+	connection, err := control.Dial(c.newContext(), server.ControlAddress, c.Key().ClientTLSConfig())
+	require.NoError(t, err)
+	defer connection.Close()
+	listWrites := func(epoch object.Epoch) []object.WriteRecord {
+		fence := object.Fence{Object: mirror.Object, Epoch: epoch, Purpose: object.FenceToVerify, TruncateLength: object.NoTruncate, ListsWrites: true}
+		reply, err := connection.Fence(c.newContext(), control.FenceRequest{Header: control.Header{Term: term, Boot: server.Boot}, Fences: []object.Fence{fence}})
+		require.NoError(t, err)
+		return reply.Histories[0].Writes
+	}
+	writes := listWrites(mirror.Object.Serial + 1<<20)
+	require.NotEmpty(t, writes)
+	require.Equal(t, writes, listWrites(mirror.Object.Serial+2<<20))
+}
+
 // grantEndlessLeases keeps the later read handles of path valid, as on data servers whose clocks have stopped.
 func (c *cluster) grantEndlessLeases(path string) {
 	status := c.GetStatus()
