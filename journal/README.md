@@ -74,6 +74,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Write counts do not rule out a rollback](write-count-ranking.md)
 - [A write into a lost block never ended](write-to-lost-block.md)
 - [A clone never regained its second mirror](clones-never-regain-mirror.md)
+- [A new MDS could not clone on data servers of the fourth release](new-mds-blocks-snapshot-writes.md)
 
 </details>
 
@@ -682,6 +683,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Deep directories and hard links took quadratic memory](quadratic-memory-of-walks.md)
 - [A restore failed for an audited directory that could not be moved back](restore-of-immovable-audited-directory.md)
 - [A snapshot lacked a Linux flush that preceded its last write](clone-misses-linux-flush.md)
+- [A snapshot restore left a link to a live file in the trash](snapshot-restore-leaves-link-in-trash.md)
 
 ## Backup and restore
 
@@ -870,5 +872,6 @@ Each section starts with the current design of its mechanism. The decisions that
 - [The write-back in the simulation](write-back-simulation.md)
 - [Independent checks after the fourth release](checks-after-fourth-release.md)
 - [Tests that failed at random](timing-dependent-tests.md)
+- [Checks of snapshots and clones through faults](shared-block-checks.md)
 
 </details>

@@ -12,6 +12,19 @@ by the next search. Overwrites and the rebuild of an index use the same search.
 **Rejected.** One pass for all deleted members: it needs their object locks under the family's lock, against the lock order.
 
 **Cost.** Up to about 32 MiB of memory, plus the latest group. The write in the script took 7 s, at a load average above 100.
-A repair's copy still compares each page with all versions of its group, so the rebuild of thousands of changed clones of one file remains quadratic.
 
 **Tests.** `ds/deleted-versions-block-freeing-of-space` fails on 4edff959. `TestManyVersionsKeepExactlyTheirLiveBlocks` checks the counts against the index.
+
+## The rebuild of many versions
+
+A repair's copy compared each page with all versions of its group. The counts now also name one holder of each checksum, so a copy examines at most one version for each block.
+`BenchmarkCopyOfVersions`, in ms for each page, one run each on a loaded machine:
+
+| Versions | 300 | 600 | 3,000 | 6,000 |
+|---|---|---|---|---|
+| Before | 2.6 | 4.4 | 6.5 | Stopped after 200 s |
+| After | 2.0 | 3.0 | 1.8 | 3.4 |
+
+Filling that map costs several searches, and the groups of a file with over about 1,000 changed pages leave the cache between two of its versions. So the map is filled only for a second
+target of a group that is still cached, and such a large file keeps the search. The runs with 300 and 3,000 versions preceded that rule.
+`TestCopyOfManyVersionsSharesEveryBlockAndExaminesFew` checks the bound, and that no block is stored twice.

@@ -12,3 +12,8 @@ the bytes that its source frees. It stays if the members that cannot move, such 
 **Cost.** One call for each 256 files, and one or more for each family. The MDS holds the family members of one server in memory. Not measured.
 
 **Test.** `ds/rebalance-duplicates-snapshots` was the expected failure. It now also limits the total, and went from 121, 121, 0 and 0 MiB to 60 on each server.
+
+## A regression
+
+The independent review of this fix found that a family larger than the excess did not move at all, although 98% of its blocks were unshared. Such a family is now halved until a part fits.
+A part moves if it frees over half of what its target gains. `ds/rebalance-skips-large-family` went from 98, 98, 0 and 0 MiB to 46, 54, 50 and 50.

@@ -27,3 +27,16 @@ A new target is chosen only after a fence, so the scan of the queue is normally 
 **Cost.** Until its first copy, a sparse file reserves its holes too, which can make another repair wait for the next scan.
 
 **Test.** `ds/restart-loses-repair-reservations` failed 3 of 3 runs before, with 7 targets and 3 to 11 failed copies. It passes 3 of 3, with 4 targets and none.
+
+## An outage lost them too
+
+**Found by** reading, after `ds/restart-loses-repair-reservations` had failed once on an overloaded machine.
+
+**Cause.** A driver exits while its target's server is offline, or while any server of its file is connecting, as after each restart of the MDS. Its reservation ended with it.
+At the server's return, files that are in memory are planned before the scan of the queue restarts those drivers.
+
+**Fix.** Such a reservation outlasts the driver, until the state of that server changes. Keeping it while the source is offline was rejected, because it would block other repairs for the whole outage.
+
+**What remains.** A client's request just after a restart can still precede the first scan. Its copy may then fail on a full server, and is repeated.
+
+**Test.** `ds/target-outage-loses-repair-reservations` failed 2 of 2 runs before, with 6 targets for 4 files.

@@ -40,3 +40,8 @@ The lease at first hid the mutant without the Go client's confirmation. `TestRea
 leases that never end, so it tests that confirmation alone again.
 
 At `9bb481c`, 3 million new schedules of the simulation, from seed 60,000,001 and spread over its seven kinds, had no violation.
+
+## Stopped clocks
+
+`TestLinuxReadReturnsRevokedWriteWhileClocksAreStopped` shows the remaining case. A data server whose clocks have all stopped has the same state as one that has not been paused, and Linux
+confirms no read with the MDS. Only a call to the MDS for each read of a file with a writer could tell, which would end direct reads of such files. That was not built.

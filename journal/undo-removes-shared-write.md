@@ -26,7 +26,16 @@ A shared write is still undone in these cases.
 
 - A has over 512 later writes.
 - Its block also has bytes of a write that only one mirror had, or it extends the file after such a write.
-- The reply of A's fence is lost, the MDS restarts before it has stored the list, or either server runs an earlier release.
+- The MDS has not stored the list, and A restarts or lists over 512 other objects before the fence is repeated. Or either server runs an earlier release.
+
+A lost reply or a restart of the MDS alone was such a case too, until A kept its latest lists in memory (`TestRepeatedFenceListsTheSameWrites`).
+
+B cannot decide these cases alone. Its disk is the same whether a write preceded the revocation or followed it, and keeping a revoked write could replace saved bytes, while
+removing an unsaved one is within the fault model. Only A's list tells them apart, and a record of bounded size cannot hold every list. A block with two writes would need
+the byte ranges of each in the undo log, which was not built.
+
+The same holds where no undo is possible: B's saved bytes are gone or cannot be identified, so the file waits, and only the operator's `accept-unsaved` gives it other bytes
+(`TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem`).
 
 ## Tests
 

@@ -15,3 +15,6 @@ requires that readers get the overwrite. In the second, the loss of A and the re
 Comparing the mirrors for each read only while all are reachable would narrow the case, and was not built.
 
 Expected failure: `TestLossOfMirrorUndoesOnlyUnsavedOverwrite`.
+
+**A late append.** A dead writer's unsaved append can appear only when the repair has chosen its source, also without any loss. Until then the MDS cannot know whether a mirror that it has not fenced holds it.
+Making readers wait for that would make saved data unreadable in an outage, as in the attempt above. No other writer gets a grant before the size is final, so the append undoes no saved write.

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -75,6 +76,27 @@ func TestCopyOfManyVersionsSharesEveryBlockAndExaminesFew(t *testing.T) {
 	candidates, err := group.listPossibleHolders(objectB, span{0, blockCount}, checksums)
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(candidates), blockCount)
+}
+
+// Each page that is read from the index is an allocation. The test is not parallel, because that count is global.
+func TestDeletionOfVersionsTakesLinearWork(t *testing.T) {
+	countAllocationsPerVersion := func(versionCount int) uint64 {
+		store := openStore(t, makeConfig(vfs.NewMem()))
+		stopBackgroundTasks(store)
+		for index, seeds := range makeVersionHistory(rand.New(rand.NewPCG(1, 1)), versionCount, 8) {
+			copyVersion(t, store, object.ID{File: object.FileID(100 + index), Serial: 1}, makeVersionContent(seeds))
+		}
+		require.NoError(t, store.writeCheckpoint())
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for index := range versionCount {
+			deleteObject(t, store, object.ID{File: object.FileID(100 + index), Serial: 1})
+		}
+		runtime.ReadMemStats(&after)
+		require.Zero(t, store.GetStatistics().LiveBytes)
+		return (after.Mallocs - before.Mallocs) / uint64(versionCount)
+	}
+	require.Less(t, countAllocationsPerVersion(1600), 2*countAllocationsPerVersion(200))
 }
 
 // BenchmarkCopyOfVersions copies b.N versions of one page, so its time for each shows whether that is quadratic.
