@@ -32,7 +32,9 @@ func (s *Scheduler) reserveOfflineTargets(entry *filestate.Entry) {
 		}
 	}
 	if len(stateByStore) == 0 {
-		maps.DeleteFunc(bytesByStore, func(store object.StoreID, _ uint64) bool { return s.Registry.GetView(store).State != recovery.ServerDown })
+		maps.DeleteFunc(bytesByStore, func(store object.StoreID, _ uint64) bool {
+			return s.Registry.GetView(store).State != recovery.ServerDown
+		})
 		for store := range bytesByStore {
 			stateByStore[store] = recovery.ServerDown
 		}
