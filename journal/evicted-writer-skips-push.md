@@ -18,8 +18,10 @@
 
 **Fix.** The MDS stores the rest of that lease, and the next leader delays all saves for that long. The record follows the removal of the client's, so a crash between the two still loses it.
 
-**Test.** `client/restart-forgets-evicted-mount`.
+**A wrong guess.** It was first stored at the release of the client's state. That waits for the client's running requests, so seeds 308 and 404 still had old reads.
 
-**Cost.** A restart within 5 s after the revocation of a running mount delays saves for up to 5 s. The metadata has a new kind of record, within the unreleased store version.
+**Tests.** `client/restart-forgets-evicted-mount` and `TestRestartKeepsPushLeaseOfEvictedMountWithRunningRequest`.
+
+**Cost.** A restart within 5 s after the revocation of a running mount delays saves for up to 5 s, and so does each further restart within that time. The metadata has a new kind of record, within the unreleased store version.
 
 The independent test of that fix found the reverse order: an eviction in grace ended the wait for the mount's inherited lease. All saves now wait for the rest of it (`client/eviction-in-grace-forgets-push-lease`).

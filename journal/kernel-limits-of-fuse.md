@@ -10,10 +10,15 @@ The functions are those of Linux 6.12. Attempts that other files describe are li
 | A direct read into a mapping is lost. | `invalidate_inode_pages2_range` removes a pinned page, and `fuse_file_mmap` calls it for a direct open without a request. The mount never sees a read from another file system. | [Tracing](direct-read-into-mapping-is-lost.md) covers the reads that it sees. | `client/direct-read-from-other-file-system-is-lost` |
 | An appender's mapping gives `ENODEV` before Linux 6.6. | `fuse_file_mmap` refuses a shared mapping of a direct open. | A cached open was built again. A stalled append of 200 bytes then returned 96, which breaks the promise of atomic appends for a clear error. | `client/appender-mapping-gives-enodev` |
 | SIGKILL does not end a write behind a waiting read. | The writer sleeps in `folio_lock` before its request. Only the reply to the READ unlocks that page, and an error would fail the reader. | None is possible. | `client/write-behind-read-is-unkillable` |
-| An untraced plain write at the end gets `EINTR`. | `fuse_write_flags` omits `RWF_APPEND`, so the two requests are equal, and either guess loses data. | [Accepting it over zeros](stalled-appends.md) lost a record. | `client/untraced-overwrite-is-misplaced` |
+| An untraced plain write at the end gets `EINTR`. | `fuse_write_flags` omits `RWF_APPEND`, so the two requests are equal, and either guess loses data. | [Accepting it over zeros](stalled-appends.md) lost a record. | `client/untraced-write-gives-eintr`, `client/untraced-append-beside-truncate-leaves-hole` |
+| `umount -f` leaves old pages. | `fuse_umount_begin` calls `fuse_abort_conn` without a request. That drops no page, and the guard's notifications then have no effect. | None is possible. | `client/forced-unmount-serves-old-pages` |
 
 ## Without a proof
 
 - **`getcwd`.** It reads the dentries without a request. Only a lookup of the new name before the other host's rename returns would move them. That needs pushes for directories, and
   an open state for working directories, of which the kernel tells nothing. It was not built (`client/getcwd-gives-former-path`).
 - **A reused io_uring entry.** Distrusting every second ring would end the [misplaced read](extra-completion-misplaces-read.md), but lose more direct reads instead, so it was not built.
+- **`fgetxattr` of an ACL, and `O_PATH`.** The kernel answers the first from its cache, and sends no OPEN for the second. Both need the same pushes or opens for every
+  looked-up inode, which were not built (`client/descriptor-gives-former-acl`, `client/path-descriptor-of-deleted-file-gives-estale`).
+- **A save beside another host's truncate.** The MDS waives the truncating host's confirmation whenever the writer has not yet answered the announcement, although only a synchronous
+  direct write forms a cycle. The [record](page-cache-record.md) met that once, for 7 ms. The writer could state in AWAIT_PUSHES whether it holds the inode's lock, which was not built.
