@@ -8,3 +8,5 @@ Seeds 101 to 110 then found [failed reads](concurrent-truncates.md#readers-faile
 
 Seeds 201 to 210 and 301 to 310 each had one run with old bytes [after an eviction and a restart](evicted-writer-skips-push.md#a-restart-forgot-an-evicted-mount).
 Of seeds 401 to 404, with only those two faults, one had that too, and one [a save beside a truncate](kernel-limits-of-fuse.md#without-a-proof), which is open.
+
+After those fixes, seeds 501 to 510 had no violation in 28,503 changes, 954,438 reads and 126 faults. They counted 22 errors of revoked writers, and in one run 1,078 old reads on a silent mount that stores to the file.

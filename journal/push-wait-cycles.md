@@ -20,6 +20,8 @@ The script did take 170 s instead of the previous release's 117 s. Each mount ma
 Concurrent runs then took 155 and 211 s on 6.12 and 6.1, against 131 and 162 s for the previous release, at a load average of about 200 and without a timed-out push.
 At 400, the guests took 378 and 418 s against 378 s on 6.1, and pushes did time out, because the start of a child took up to 18 s.
 
+A later timeout, at a load average of up to 650, left no log. The script needs 425 CPU seconds, and passed in 267 s at about 200, so it reaches its 600 s once its guest gets under 0.7 cores. That is an inference.
+
 ## Four real cycles
 
 That script changes each file under a lock. Without one, six processes on three mounts wrote, synced, truncated and allocated one file through `O_RDWR`.
