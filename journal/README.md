@@ -161,6 +161,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [CPU cost of the metadata server](metadata-speed.md)
 - [Replies that wait for no commit](read-only-replies.md)
 - [Followers that were short of CPU deposed a running leader](slow-follower-deposes-leader.md)
+- [A term that ended during its start crashed the member](ended-term-crashes-member.md)
 
 </details>
 

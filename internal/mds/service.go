@@ -51,8 +51,9 @@ type service struct {
 }
 
 // startService loads the client records, and begins to load the intents. fail ends the term with an error.
-func startService(ctx context.Context, config Config, store *metastore.Store, leader *metastore.Leader, fail func(error)) (s *service, err error) {
-	s = &service{ctx: ctx, config: config, store: store, leader: leader, confirmed: make(chan struct{})}
+func startService(ctx context.Context, config Config, store *metastore.Store, leader *metastore.Leader, fail func(error)) (_ *service, err error) {
+	// s is no named result, because goroutines use it after a failure too.
+	s := &service{ctx: ctx, config: config, store: store, leader: leader, confirmed: make(chan struct{})}
 	logger, startTime := config.Logger, time.Now()
 	var exportsEpoch object.Epoch
 	if s.exports, exportsEpoch, err = exporttable.Load(leader, config.Exports); err != nil {
