@@ -60,6 +60,8 @@ type restoration struct {
 	directoryByPath map[[sha256.Size]byte]restoredDirectory
 	// successorByRoot has the audited directory at the path that a root of an audited tree has in the snapshot, if that is another one.
 	successorByRoot map[object.FileID]object.FileID
+	// wasAuditRoot has the roots of audited trees from before the restore.
+	wasAuditRoot map[object.FileID]bool
 	// linkedFileByID has the live file that stands for each restored file with several names.
 	linkedFileByID map[object.FileID]object.FileID
 	// renamedFiles has the object.FileID of each live file that has got a name back.
@@ -84,6 +86,7 @@ func (m *Manager) RestoreSnapshot(ctx context.Context, current, target namespace
 	r := &restoration{
 		Manager: m, ctx: ctx, current: current, target: target, directoryByPath: map[[sha256.Size]byte]restoredDirectory{},
 		linkedFileByID: map[object.FileID]object.FileID{}, successorByRoot: map[object.FileID]object.FileID{},
+		wasAuditRoot: m.Namespace.GetAuditRoots(),
 		reportFailure: func(err error) {
 			failureMutex.Lock()
 			defer failureMutex.Unlock()
@@ -169,7 +172,7 @@ func (r *restoration) findDirectory(directoryPath string) (directory restoredDir
 // restoreAuditing makes directory the root of an audited tree, if it replaces one that could not be moved back.
 func (r *restoration) restoreAuditing(directory restoredDirectory) error {
 	original := r.Namespace.GetLiveID(directory.version)
-	if original == directory.live || !r.Namespace.GetAuditRoots()[original] {
+	if original == directory.live || !r.wasAuditRoot[original] {
 		return nil
 	}
 	if err := r.Namespace.SetAuditRoot(directory.live, true); err != nil {
