@@ -56,7 +56,13 @@ func TestRestartRecallsOnlyLinuxLayoutsAtHungServers(t *testing.T) {
 	countRecallsAfterRestart := func() uint32 {
 		c.RestartMDS()
 		linuxHost.ReconnectLostSession(rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: callbacks.serveCallback})
-		require.ErrorIs(t, writer.TryGetSize(), nfs4.ErrBadSession)
+		// On an overloaded machine, the search for the sequence ID can outlast its timeout. Linux repeats the delayed request.
+		var err error
+		harness.WaitUntil(t, "the request on the lost session has a final reply", func() bool {
+			err = writer.TryGetSize()
+			return !harness.IsTemporary(err)
+		})
+		require.ErrorIs(t, err, nfs4.ErrBadSession)
 		return callbacks.recallCount.Load()
 	}
 	require.Zero(t, countRecallsAfterRestart())
