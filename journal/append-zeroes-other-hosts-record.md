@@ -3,7 +3,7 @@
 - **Found by** the independent test of the Linux client. Two hosts take turns with `echo >>log`. If an idle process on the Linux host has the log open for writing, its next append zeroes the other host's closed record.
   A follower on that host reads zeros there too.
 - **Cause:** while a host has a writer, `nfs_update_inode` takes the new size but keeps the cached pages, [as for an overwrite](linux-page-cache.md#what-no-server-can-do). The last page is zero beyond the former size, and `nfs_can_extend_write` sends all of it.
-- **Control:** `linux/append-after-open-zeroes-saved-record` fails alike relayed, direct and on Linux's own server. The tester found that a direct host keeps the record unless it reads the log, or the idle descriptor has `O_RDWR`.
+- **Control:** `linux/append-after-open-zeroes-saved-record` fails alike relayed, direct and on Linux's own server. A direct host keeps the record unless it reads the log, or the idle descriptor has `O_RDWR`.
   The latter passed on the fourth release, which did not [relay such descriptors](relayed-mappable-descriptors.md). Why direct writes escape was not traced.
 
 | Option | Result |

@@ -13,11 +13,11 @@ None of these was made by an author of the code that it checked. The machine's l
 The record confirmed P1, P4, P5, the fences of P2, the suspect files of P3, and F1 at 500 clients. It did not check F2, the clean files of P3, mappings, Linux hosts, clock steps, member changes or rights.
 In two reclaim storms with power losses, all contents were right, but the checker flagged 75 unrepaired files and 39 misfiled reports. The seven histories that were read showed errors of the checker; the others were not read.
 
-## Of the fixes
+## Of the fixes up to b31990df
 
 Each group of fixes had regressions that its own tests had missed.
 
-| Group | Bugs found | Of those, regressions | Still open |
+| Group | Bugs found | Of those, regressions | Open at b31990df |
 |---|---|---|---|
 | FUSE | 8 | 7 | `client/earlier-write-undoes-synced-store`, a regression that was kept because the old bug undid saved writes under locks |
 | MDS, `replicate`, `cp` and `find` | 5 | 4 | |
@@ -26,12 +26,33 @@ Each group of fixes had regressions that its own tests had missed.
 | Members and export rules | 3 | 2 | `mds/rsync-restore-hides-copied-metadata`, `mds/in-place-copy-hides-old-host` |
 | The late repairs of those regressions | 1 | 1 | `operator/restore-fails-for-audited-directory-below-renamed-quota` fails as in the release, but no longer hides directories. |
 
+## Of b31990df
+
+| Part | New bugs | Held |
+|---|---|---|
+| Members, with a record of about 1.25 million calls through growth, moves, rotations, full disks and power losses | 3, of availability | No saved write was lost. A reclaim storm of 400 clients with six power losses kept all contents. |
+| FUSE mounts and direct Linux hosts | 4, of which two lost mapped stores | About 40,000 calls against a model; SQLite, locks and mappings under faults |
+| Upgrade, restore and commands | 5 | Seven rolling upgrades from 4edff959 under checked load, about 70 restore histories, 186 replicas, 25 variants of a configuration file |
+
+The record did not check the clean files of P3, the order of repairs, clock steps, Linux hosts or rights. Not traced: two stale reports that its checker flagged, a rebuild with 12 snapshots that took two to three
+times the lost space in 3 of 7 runs, an append that waited 33 s on a link of 60 Mbit/s, and a lock wait of 59 s among 150 waiters and six restarts.
+
+## Of the fixes after b31990df
+
+| Group | Bugs found | Of those, regressions | Still open |
+|---|---|---|---|
+| FUSE | 2 | 1 | |
+| Commands and rights | 6 | 1 | Root squash at an MDS restart ends some opens. |
+| Linux client and restart | 3 | 2 | [An append zeroes another host's record](append-zeroes-other-hosts-record.md). |
+| Data servers and members | 3 | 3 | A `chown` or a backup can make a member's directory [look like a copy](copied-and-empty-members.md). |
+| The repairs of those bugs | 4 | Not determined | |
+
 ## Tests that the reviews found weaker
 
 | Test | Difference |
 |---|---|
-| `mds/audit-of-other-tree-stalls-cluster` | It compares CPU time. The finder's script limited the duration and the elections, and passes too. |
-| `ds/deleted-versions-block-freeing-of-space` | It has a timeout of 60 s in place of the finder's limit of 30 s. |
+| `mds/audit-of-other-tree-stalls-cluster` | It compares CPU time. Its first form limited the duration and the elections, and passes too. |
+| `ds/deleted-versions-block-freeing-of-space` | It has a timeout of 60 s in place of its first limit of 30 s. `TestDeletionOfVersionsTakesLinearWork` counts the work. |
 | `requireDataPath` in `test/kernel` | It exempted every file that is opened with `O_RDWR`, also those that still use layouts. It now follows each file's opens and closes. |
 | `TestRollbackByOneChangeIsReplayedOrRefused` | It deletes the file `origin`, so it no longer covers a copy of the files. |
 | `TestRevokedWriterRepeatsAnUndoneWrite` | Its former input no longer causes an undo, so it uses another. |
@@ -43,3 +64,5 @@ Each group of fixes had regressions that its own tests had missed.
 | aadc4f2a, ended during the kernel tests | About 300 | `TestAccessRulesHoldThroughADataServer` timed out, which was not traced. `TestChangesOfOutvotedMemberAreRecovered` had a race in its setup. |
 | 8d3759ab, the scripts only | 100 to 650 | Three regressions or outdated setups, a [collapse of lock waiters](many-locks-and-waiters.md), and a timeout of `client/concurrent-calls-on-linux-6-1` |
 | 6428ef1b | About 150 | `TestWiresharkDecodesEveryPacket`, [a regression](slow-writer-after-restart.md). `linux/follower-of-large-copy-gets-zeros` read 53 MiB of zeros from a relayed host. That fits [a stalled host](overtaken-relayed-write.md#a-stalled-host), but was not traced. |
+| b31990df | Idle, twice | One failure each, of [tests that depended on timing](timing-dependent-tests.md) |
+| 9cfa27ab, ended before the scripts | 150 to 450 | `TestMountReconnectsFromPrivilegedPort` got no stable leader in its starved guest, and showed [a crash](ended-term-crashes-member.md). `TestCopyWithoutSpaceFailsOrIsComplete/quota` lost the end of a copy on a declared host without `sync`: a recall interrupted its `close`, which is [the open issue](false-linux-sync-declaration.md#what-has-no-fix). The cause of that recall was not traced. The mutations exceeded their 30 minutes. |

@@ -8,4 +8,4 @@
 
 A store of either kind still stops if it cannot open a file for new data or a checkpoint. It then recovers as after a crash.
 
-**Test.** `TestIdleHybridStoreSurvivesLackOfDescriptors`. The reviewer's script failed before and passed after. It is not in the suite, because a destaging can fall into its window.
+**Test.** `TestIdleHybridStoreSurvivesLackOfDescriptors`. The script of the independent test failed before and passed after. It is not in the suite, because a destaging can fall into its window.

@@ -12,7 +12,7 @@ Until the comparison ends, the file counts as undecided, so locks, clones and sn
 **New bug.** Without evidence, such a file is in no stored queue. If its server was still connecting when the intent was loaded, and was admitted before the scheduler began to watch
 the servers, nothing planned it again. `TestInterruptedWriteThroughMDSIsRepairedDuringGrace` showed that in 3 of 3 runs. The scheduler now begins with one pass over the files in memory.
 
-**Rejected.** The finder suggested storing the CLOSE as `Intent.IsClosed`. The host may have a second open of that file, and other hosts' opens would then no longer end its hidden writes.
+**Rejected.** The independent test suggested storing the CLOSE as `Intent.IsClosed`. The host may have a second open of that file, and other hosts' opens would then no longer end its hidden writes.
 The mark is therefore only in memory, and only decides that verdict.
 
 **What remains.** Linux sends no CLOSE on the lost session once it has learned of the restart, or while all its slots are busy. Such a file cannot be told from one whose

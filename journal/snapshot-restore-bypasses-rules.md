@@ -29,7 +29,7 @@ An independent review found both.
 
 ## The test of the schedule
 
-The tester's script started the restore 0.7 s before a run of the schedule, which a busy machine misses. Its replacement holds the restore with stopped data servers, and adds an interruption.
+The script of the independent test started the restore 0.7 s before a run of the schedule, which a busy machine misses. Its replacement holds the restore with stopped data servers, and adds an interruption.
 
 ## Cost
 
