@@ -46,6 +46,7 @@ times the lost space in 3 of 7 runs, an append that waited 33 s on a link of 60 
 | Linux client and restart | 3 | 2 | [An append zeroes another host's record](append-zeroes-other-hosts-record.md). |
 | Data servers and members | 3 | 3 | A `chown` or a backup can make a member's directory [look like a copy](copied-and-empty-members.md). |
 | The repairs of those bugs | 4 | Not determined | |
+| The last fixes of repair and fences | 2 | 0 | [Both](shared-damage-leaves-one-mirror.md) |
 
 ## Tests that the reviews found weaker
 

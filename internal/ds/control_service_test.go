@@ -171,6 +171,7 @@ func TestServerAnnouncesItselfUntilItSucceedsAndAgainWhenProbesCease(t *testing.
 	for range 2 {
 		// The records that an idle store writes raise its sequence number at any time.
 		announced := <-announcements
+		require.GreaterOrEqual(t, announced.Sequence, s.identity.Sequence)
 		announced.Sequence = s.identity.Sequence
 		require.Equal(t, s.identity, announced)
 	}
