@@ -129,7 +129,6 @@ func (t *Table) updateIndexes(batch *metastore.Batch, entry *Entry, size uint64)
 	old := entry.stored
 	entry.stored = makeIndexState(&entry.File.Record, getPriority(entry.File, old.priority), size)
 	changeIndexEntries(batch, entry.id, old, entry.stored)
-	t.counts.replaceState(old, entry.stored)
 }
 
 func changeIndexEntries(batch *metastore.Batch, file object.FileID, old, current indexState) {

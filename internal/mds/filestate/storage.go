@@ -61,6 +61,7 @@ func (t *Table) initializeEntry(entry *Entry, stored storedRecord) (err error) {
 	if entry.stored, err = t.loadIndexState(entry.id, stored); err != nil {
 		return err
 	}
+	entry.counted = entry.stored
 	entry.File = recovery.NewFile(entry.id, *stored.record, t.registry, &t.timing)
 	entry.ChangeCoverage.followFile(entry.File)
 	entry.ChangeCoverage.soleWriter = 0 // The record names only the latest writer.
@@ -229,6 +230,9 @@ func (t *Table) finishEffects(entry *Entry, effects recovery.Effects) {
 	if effects.IsRepairComplete {
 		t.counts.completedRepairs.Add(1)
 	}
+	// Whoever finds the queue empty expects the results of its work in the log.
+	t.counts.replaceState(entry.counted, entry.stored)
+	entry.counted = entry.stored
 	if effects.IsRecordChanged {
 		entry.WakeWaiters()
 	}

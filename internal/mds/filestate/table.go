@@ -39,8 +39,10 @@ type Entry struct {
 	// pinCount is guarded by the shard's mutex.
 	pinCount int
 	// changed is closed to wake the waiters, if there are any.
-	changed   chan struct{}
-	stored    indexState
+	changed chan struct{}
+	stored  indexState
+	// counted is the file's share of Table.counts. It follows stored once the batch is submitted.
+	counted   indexState
 	isDeleted bool
 }
 
