@@ -68,3 +68,5 @@ times the lost space in 3 of 7 runs, an append that waited 33 s on a link of 60 
 | b31990df | Idle, twice | One failure each, of [tests that depended on timing](timing-dependent-tests.md) |
 | 9cfa27ab, ended before the scripts | 150 to 450 | `TestMountReconnectsFromPrivilegedPort` got no stable leader in its starved guest, and showed [a crash](ended-term-crashes-member.md). `TestCopyWithoutSpaceFailsOrIsComplete/quota` lost the end of a copy on a declared host without `sync`: a recall interrupted its `close`, which is [the open issue](false-linux-sync-declaration.md#what-has-no-fix). The cause of that recall was not traced. The mutations exceeded their 30 minutes. |
 | 2cbc09d8 | Idle | `access/update-through-link-keeps-temporary-file` killed the copy of a sparse file of 1 TiB, which now ends at once because `cp` skips holes. The script now holds the reads of a small source with `strace`. |
+| d3726490 | Idle, but for reruns of a mutant | The mutant "checker: repair a cleanly reclaimed file" escaped. `ds/dead-writer-pins-deleted-space` took 43 s against its limit of 30 s. |
+| d3726490 | Idle | `TestPopulatedFilesAreServedAndRepaired` showed [a race of `status`](idle-before-last-repair.md). In `ds/snapshot-stalls-writer-under-repair`, the writer stalled for 59 s. |

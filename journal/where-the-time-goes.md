@@ -45,6 +45,9 @@ Runs alternated, and are listed in order. None had a wrong byte, an error or a n
 
 An earlier series on a busy host gave stalls of 12.3, 4.2 and 2.9 s for 4edff959, and of 5.6, 5.3 and 2.2 s for 96f6cf01.
 
+At d3726490, three more alternating runs gave stalls of 1.3 to 1.5 s against 1.2 to 6.0, and 579 to 586 CPU seconds against 567 to 648. While another mount has a file open with `O_RDWR`,
+each overwrite through FUSE now waits for its commit: 1,000 of 4 KiB took 1.4 to 1.5 s against 0.16 to 0.18. Without that mount they were unchanged.
+
 These are seconds through one FUSE mount, on tmpfs. Other tenants starved the first three of the six runs, so only the last of each version is comparable.
 
 | Workload | 4edff959 | 6428ef1b |
