@@ -19,7 +19,8 @@ need the size and pages all the same, so the size now grows only by a notificati
 
 **Tests.** `client/concurrent-calls-match-model` is a seeded mix of calls by nine processes on three mounts. On 573aadc it failed for seeds 1 to 3
 with 1,500 calls for each process, but passed seed 1 with 400.
-`client/concurrent-calls-on-linux-6-1` and `-6-12` run it in guests.
+`client/concurrent-calls-on-linux-6-1` and `-6-12` run it in guests. On a machine of CI they took 470 and 310 s of their 600 s, so their steps are now split over three and two runs.
+Each part starts its slots where the previous one has about ended, so that they cross the same page boundaries.
 
 **Wrong guess.** The first version took a cached write that ends at a page boundary to hold no page lock. One that begins inside that page does,
 and the test deadlocked on 6.1.
