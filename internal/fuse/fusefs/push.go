@@ -118,6 +118,8 @@ func (fs *fileSystem) HandlePush(ctx context.Context, version coherence.FileVers
 		return false
 	case version.Kind == coherence.PushAnnouncement:
 		return fs.handleAnnouncement(n, version.TruncateID)
+	case version.Kind == coherence.PushLockQuery:
+		return n.savingWriteCount.Load() == 0
 	case version.Kind == coherence.PushResizeConfirmation && n.mayAwaitOtherResize():
 		return fs.dropPagesOfPendingTruncate(ctx, n)
 	case version.Kind == coherence.PushGrantConfirmation && n.hasLocalChange():

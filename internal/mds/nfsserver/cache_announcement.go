@@ -80,11 +80,16 @@ func (c *compound) sendAnnouncement(ctx context.Context, file object.FileID, cli
 	return repeatUntilApplied(ctx, func() cachelease.Outcome { return c.pusher.PushVersion(clients, version).AwaitOutcome() })
 }
 
-// isBlockingTruncate reports whether an announced truncate of file is waiting for the client, whose fsync can hold the inode's lock.
+// isBlockingTruncate reports whether an announced truncate of file is waiting for the client, whose save holds the inode's lock.
+// If the client's callbacks fail, the truncate waits only for the end of its lease.
 func (c *compound) isBlockingTruncate(file object.FileID) bool {
 	value, _ := c.announcedTruncates.waitingByFile.Load(file)
 	waiting, _ := value.(announcement)
-	return slices.Contains(waiting.clients, c.client) && c.pusher.PushVersion([]clientstate.Key{c.client}, waiting.version).AwaitOutcome() != cachelease.Applied
+	askClient := func(version coherence.FileVersion) cachelease.Outcome {
+		return c.pusher.PushVersion([]clientstate.Key{c.client}, version).AwaitOutcome()
+	}
+	return slices.Contains(waiting.clients, c.client) &&
+		askClient(coherence.FileVersion{File: file, Kind: coherence.PushLockQuery}) == cachelease.Applied && askClient(waiting.version) == cachelease.Pending
 }
 
 // endAnnouncements releases the mounts that got no version of a truncate, because it has failed or they have closed the file.

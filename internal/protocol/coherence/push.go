@@ -41,6 +41,9 @@ const (
 	PushReminder
 	// PushStrictConfirmation is a PushConfirmation that also waits behind the client's own truncate. Older clients take it for a PushConfirmation.
 	PushStrictConfirmation
+	// PushLockQuery is pending if the client can apply an announcement while its own saves wait for their pushes. It has no Change,
+	// so it is never pending on an older client, which takes it for a PushConfirmation.
+	PushLockQuery
 )
 
 // PendingSet has a bit for each version of a callback, which is set if that version is pending.
