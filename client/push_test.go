@@ -151,17 +151,23 @@ func BenchmarkSyncBesideReaders(b *testing.B) {
 
 func TestSaveWaitsForExtendedPushLease(t *testing.T) {
 	const extension = 4 * time.Second
-	for name, isRestarted := range map[string]bool{"same term": false, "after a restart": true} {
+	for name, test := range map[string]struct{ isEvicted, isRestarted bool }{
+		"same term": {}, "after a restart": {isRestarted: true}, "after an eviction": {isEvicted: true}, "after both": {isEvicted: true, isRestarted: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := clustertest.Start(t, clustertest.Options{})
 			writer := createFile(t, cluster.NewClient(client.Options{}), "file")
-			receiver := newPushReceiver(cluster, func(context.Context, coherence.FileVersion) error { return nil })
+			receiver := cluster.NewClient(client.Options{Name: "receiver", CachesDirectories: true})
+			(*fsclient.Client)(receiver).SetKernelCache(pushHandler(func(context.Context, coherence.FileVersion) error { return nil }))
 			openFile(t, receiver, "file", os.O_RDONLY)
 			require.NoError(t, (*fsclient.Client)(receiver).ExtendPushLease(t.Context(), extension))
 			renewalTime := time.Now()
 			require.NoError(t, (*fsclient.Client)(receiver).RenewLease(t.Context()))
 			(*fsclient.Client)(receiver).Abort()
-			if isRestarted {
+			if test.isEvicted {
+				require.NoError(t, cluster.Admin().EvictClient(t.Context(), "receiver"))
+			}
+			if test.isRestarted {
 				cluster.RestartNode("mds0")
 			}
 			writeAt(t, writer, []byte("data"), 0)

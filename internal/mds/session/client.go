@@ -318,6 +318,7 @@ func (m *Manager) removeClient(c *client) {
 		records.Delete(m.leader, makeRecordKey(c.key))
 	}
 	delete(m.confirmedByOwner, c.owner)
+	m.retainPushLeaseExtension(c)
 	m.clientByKey.Delete(c.key)
 	m.releaseClientID(c)
 	m.endGrace(c)

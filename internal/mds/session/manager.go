@@ -105,6 +105,8 @@ type Manager struct {
 	isGraceActive   atomic.Bool
 	graceEnded      chan struct{}
 	lastTick        atomic.Pointer[tick]
+	// extensionByRemovedKey maps a clientstate.Key to the time.Duration of retainPushLeaseExtension.
+	extensionByRemovedKey sync.Map
 
 	mutex sync.Mutex
 	// confirmedByOwner holds the confirmed clients, and the recorded ones that

@@ -44,10 +44,20 @@ func (m *Manager) SetPushLeaseExtension(request *Request, extension time.Duratio
 	}
 }
 
-// GetPushLeaseExtension returns 0 for an unknown client.
+// retainPushLeaseExtension precedes the removal of c, whose guard still needs that time.
+func (m *Manager) retainPushLeaseExtension(c *client) {
+	if extension := time.Duration(c.pushLeaseExtension.Load()); extension > 0 {
+		m.extensionByRemovedKey.Store(c.key, extension)
+		time.AfterFunc(coherence.PushLeaseDuration+extension, func() { m.extensionByRemovedKey.Delete(c.key) })
+	}
+}
+
+// GetPushLeaseExtension also covers a removed client, until its push lease has ended. It returns 0 for an unknown one.
 func (m *Manager) GetPushLeaseExtension(key clientstate.Key) time.Duration {
 	if c := m.findClient(key); c != nil {
 		return time.Duration(c.pushLeaseExtension.Load())
 	}
-	return 0
+	value, _ := m.extensionByRemovedKey.Load(key)
+	extension, _ := value.(time.Duration)
+	return extension
 }
