@@ -12,14 +12,18 @@ import (
 func (fs *fileSystem) keepLeaseExtension(ctx context.Context) {
 	var declared time.Duration
 	var declaredRecoveryCount uint64
+	var searchTimer cacheguard.SearchTimer
 	for contexttime.Sleep(ctx, renewalAge) {
 		cachedBytesByNode := make(map[uint64]uint64)
+		var needsSearch bool
 		for _, value := range fs.openByID.Range {
 			if open, isFile := value.(*openFile); isFile && open.isReadable && !open.isExecution {
 				cachedBytesByNode[open.node.id] = open.node.pages.getMaxCachedBytes()
+				needsSearch = needsSearch || open.canDirtyPages() && !open.mayHaveHiddenMapping
 			}
 		}
-		extension, recoveryCount := cacheguard.EstimateLeaseExtension(fs.device, cachedBytesByNode), fs.client.CountRecoveries()
+		extension := cacheguard.EstimateLeaseExtension(fs.device, cachedBytesByNode, searchTimer.EstimateDuration(fs.device, needsSearch))
+		recoveryCount := fs.client.CountRecoveries()
 		// A client whose lease has expired has lost its extension too.
 		if extension == declared && (extension == 0 || recoveryCount == declaredRecoveryCount) {
 			continue
