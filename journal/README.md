@@ -520,11 +520,14 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A refused write was read, and erased a store](refused-write-replaces-cached-data.md)
 - [`munmap` saved nothing after another process's truncate](munmap-after-truncate-saves-nothing.md)
 - [A push counted as applied although it was not](unapplied-push-is-confirmed.md)
+- [A truncating host missed a save](save-beside-truncate-is-missed.md)
 - [Files with `O_RDWR` had no guard, and `fstat` undid a revocation](guard-for-read-write-files.md)
 - [Resizes on two hosts gave readers SIGBUS](resize-fails-readers.md)
 - [A direct read missed a store on Linux 6.1](direct-read-misses-own-store.md)
 - [A stalled append overwrote zeros, was torn, or was read at a wrong offset](stalled-appends.md)
 - [The guard needed more than its second](guard-needs-more-time.md)
+- [An eviction ended the extension of a push lease](eviction-ends-lease-extension.md)
+- [The guard's search for dirty pages outlasted the push lease](slow-search-outlasts-push-lease.md)
 - [A shared mapping of an appender gives `ENODEV`](appender-mapping-gives-enodev.md)
 - [The parts of an asynchronous append were reordered](async-append-reordered.md)
 - [A cached extending write deadlocked with a short READ](cached-write-after-truncate-stalls.md)

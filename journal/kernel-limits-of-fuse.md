@@ -20,5 +20,3 @@ The functions are those of Linux 6.12. Attempts that other files describe are li
 - **A reused io_uring entry.** Distrusting every second ring would end the [misplaced read](extra-completion-misplaces-read.md), but lose more direct reads instead, so it was not built.
 - **`fgetxattr` of an ACL, and `O_PATH`.** The kernel answers the first from its cache, and sends no OPEN for the second. Both need the same pushes or opens for every
   looked-up inode, which were not built (`client/descriptor-gives-former-acl`, `client/path-descriptor-of-deleted-file-gives-estale`).
-- **A save beside another host's truncate.** The MDS waives the truncating host's confirmation whenever the writer has not yet answered the announcement, although only a synchronous
-  direct write forms a cycle. The [record](page-cache-record.md) met that once, for 7 ms. The writer could state in AWAIT_PUSHES whether it holds the inode's lock, which was not built.
