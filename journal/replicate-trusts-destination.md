@@ -51,13 +51,35 @@ The independent test of this fix deleted a file instead, so the listing also cou
 
 Vouching only for the time before the run would need no listing, but would read every copied file again in the next run.
 
-A checkpoint still vouches without that listing, so a kill hides such a change (`operator/killed-replicate-misses-change-during-run`, an expected failure). A listing every 10 s would
-dominate a large run, and without checkpoints a first copy that is stopped each morning never ends. No ctime tells a change between the run's own call and its `stat` from that call.
-
 The cost is that listing and a `stat` of each written file; not measured.
 
 ## Another replica after a kill
 
 New seeds of the random test failed in 7 of 12 runs, 5 of them with a false success. A killed run leaves the root's ctime above the recorded one, so any later ctime was accepted, also that
 of an older replica which `mv` had put at that path. A partial state's name now has the root's inode number (`operator/replicate-accepts-swapped-directory-after-kill`), and 16 new runs passed.
-Below the root, the ctime of a directory that a killed run may have changed still cannot show that it was renamed.
+
+## Checkpoints and swapped subdirectories
+
+A checkpoint vouched without that listing, so a kill hid a change from earlier in the run (`operator/killed-replicate-misses-change-during-run`). A listing every 10 s had been rejected, because it
+would dominate a large run. Each checkpoint now lists the destination, and the next one waits ten times as long as that took. A difference only cancels the checkpoint, because it can be a file that
+the run is changing. A copy of 3,020 small files still saved all three of its checkpoints, to a directory and to a cluster.
+
+Renaming a directory changes no ctime below it. The listings therefore compare every file of a directory whose inode is not the one that the run has inspected or created. After a killed or failed run, the
+next one compares each subtree whose root and parent both have a ctime after the last check, as it did after a complete one. `operator/replicate-misses-swapped-subdirectories` failed for both cases before.
+
+**Cost.** The listings take up to a tenth of the run's time, beside the copies. A run that is killed before its first checkpoint or after its last copy makes the next one read the subtrees that it has changed.
+
+## A change beside the run's own
+
+No ctime tells a change between the run's own rename, link or `utimensat` of a file and its next `stat` from that call. For a copy, the interval starts with the read of the temporary file.
+`operator/replicate-misses-change-beside-its-own` stops the run in that call, and is an expected failure.
+
+**Attempt.** A build that trusted none of its own ctimes, and so compared each file that it had touched, passed that script. One run each, with 256 MiB and a limit of 50 MiB/s:
+
+| Run | Now | That build |
+|---|---|---|
+| First copy | 5.4 s | 10.5 s |
+| After the rename of its directory | 0.07 s | 5.2 s |
+
+A renamed project would cost its whole size on the link, against the manual. A comparison has no checkpoint inside it either, so a run that is stopped each morning could never end after a large rename.
+That is worse than the bug, which needs a second writer in the destination at that moment, so it was not kept.

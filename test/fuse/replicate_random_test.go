@@ -82,7 +82,8 @@ func TestEverySuccessfulReplicationLeavesAnEqualDestination(t *testing.T) {
 			}
 			runScriptIn(t, parent, "mkdir -p replica spare "+source+"/a/a "+source+"/b")
 			c.requireCommand(arguments...)
-			successCount := 0
+			runScriptIn(t, parent, "cp -a replica image")
+			successCount, revertCount := 0, 0
 			for step := range 50 {
 				for range 8 {
 					changeRandomFile(random, source)
@@ -105,8 +106,13 @@ func TestEverySuccessfulReplicationLeavesAnEqualDestination(t *testing.T) {
 					for range 4 {
 						changeRandomFile(random, parent+"/replica")
 					}
+				case 8:
+					runScriptIn(t, parent, "rm -r image; cp -a replica image")
+				case 9:
+					revertCount++
+					runScriptIn(t, parent, "find replica -mindepth 1 -delete; cp -a image/. replica")
 				}
-				hasForeignChanges := fault == 4 || fault == 6 || fault == 7
+				hasForeignChanges := fault == 4 || fault == 6 || fault == 7 || fault == 9
 				before := describeFiles(t, parent+"/replica")
 				if _, err := c.RunCommand(arguments...); err != nil {
 					require.True(t, hasForeignChanges, "step %d: %v", step, err)
@@ -123,6 +129,7 @@ func TestEverySuccessfulReplicationLeavesAnEqualDestination(t *testing.T) {
 				successCount++
 			}
 			require.Positive(t, successCount)
+			require.Positive(t, revertCount)
 		})
 	}
 }

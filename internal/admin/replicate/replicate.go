@@ -217,11 +217,11 @@ func (r *Run) CountBytes() int64 { return r.plan.CountBytes() }
 // Apply is transfer.ReplicaPlan.Apply. Finish must follow, unless it returns an error or counts one.
 func (r *Run) Apply(ctx context.Context, options transfer.Options, reportSkip func(path string)) (transfer.Summary, error) {
 	skippedPathHash := r.plan.HashSkippedPaths()
-	summary, err := r.plan.Apply(fsclient.WithoutSymlinks(ctx), options, reportSkip, func(isLast bool) error {
+	summary, err := r.plan.Apply(fsclient.WithoutSymlinks(ctx), options, reportSkip, func(verifiedTime int64, isLast bool) error {
 		if isLast {
-			return r.recordVerification(ctx)
+			return r.recordVerification(ctx, verifiedTime)
 		}
-		return r.saveCheckpoint(ctx)
+		return r.saveCheckpoint(ctx, verifiedTime)
 	})
 	if err == nil && r.plan.HasUncheckedFile() && r.checkpoint.ID != 0 {
 		err = r.source.Snapshots.DeleteSnapshot(ctx, r.checkpoint.ID)
@@ -233,11 +233,8 @@ func (r *Run) Apply(ctx context.Context, options transfer.Options, reportSkip fu
 	return summary, err
 }
 
-func (r *Run) saveCheckpoint(ctx context.Context) (err error) {
-	r.checkpoint.baseName, r.checkpoint.isPartial = checkpointPrefix+r.current.baseName, true
-	if r.checkpoint.verifiedTime, err = r.destination.getChangeTime(ctx); err != nil {
-		return err
-	}
+func (r *Run) saveCheckpoint(ctx context.Context, verifiedTime int64) (err error) {
+	r.checkpoint.baseName, r.checkpoint.verifiedTime, r.checkpoint.isPartial = checkpointPrefix+r.current.baseName, verifiedTime, true
 	if r.checkpoint.ID != 0 {
 		return r.renameState(ctx, r.checkpoint)
 	}
@@ -249,10 +246,8 @@ func (r *Run) renameState(ctx context.Context, renamed state) error {
 	return r.source.Snapshots.RenameSnapshot(ctx, admin.Snapshot{ID: renamed.ID, Name: []byte(renamed.formatName())})
 }
 
-func (r *Run) recordVerification(ctx context.Context) (err error) {
-	if r.current.verifiedTime, err = r.destination.getChangeTime(ctx); err != nil {
-		return err
-	}
+func (r *Run) recordVerification(ctx context.Context, verifiedTime int64) error {
+	r.current.verifiedTime = verifiedTime
 	if err := r.renameState(ctx, r.current); err != nil || r.checkpoint.ID == 0 {
 		return err
 	}
@@ -267,7 +262,11 @@ func (r *Run) Finish(ctx context.Context) (name string, err error) {
 		}
 	}
 	r.current.isPartial, r.current.rootInode = false, 0
-	if err := r.recordVerification(ctx); err != nil {
+	verifiedTime, err := r.destination.getChangeTime(ctx)
+	if err != nil {
+		return "", err
+	}
+	if err := r.recordVerification(ctx, verifiedTime); err != nil {
 		return "", err
 	}
 	return r.current.formatName(), deleteStates(ctx, r.source, r.obsolete)

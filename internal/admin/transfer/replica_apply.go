@@ -10,12 +10,16 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 const (
 	ownerPermissions = 0o700
 	// checkpointInterval bounds the work whose files the run after a killed one reads again.
 	checkpointInterval = 10 * time.Second
+	// checkpointIntervalFactor is the minimum ratio of an interval to the duration of the preceding checkpoint, which lists the destination.
+	checkpointIntervalFactor = 10
 )
 
 // replicaUpdate is the state of one Apply.
@@ -28,12 +32,14 @@ type replicaUpdate struct {
 
 // Apply makes the destination equal to the source, durably. As Copy does, it continues after a path has failed, and counts that in the Summary.
 // reportSkip receives the devices and sockets, which it omits. Until the result is complete, saveCheckpoint is
-// called from time to time, when the ctime of the destination's root is a valid Replica.VerifiedTime. Until its last call, the source is in use.
-func (p *ReplicaPlan) Apply(ctx context.Context, options Options, reportSkip func(path string), saveCheckpoint func(isLast bool) error) (Summary, error) {
+// called from time to time with a valid Replica.VerifiedTime. Until its last call, the source is in use.
+func (p *ReplicaPlan) Apply(ctx context.Context, options Options, reportSkip func(path string), saveCheckpoint func(verifiedTime int64, isLast bool) error) (Summary, error) {
 	options.IsRecursive, options.IsArchive = true, true
 	u := &replicaUpdate{copier: &copier{options: options}}
 	for _, node := range p.listNodes() {
-		if node.target.info != nil && !node.target.isDirectory() {
+		if node.target.isDirectory() {
+			node.directoryKey = node.target.getInodeKey()
+		} else if node.target.info != nil {
 			u.addVersion(node.target.getStatus())
 		}
 		if node.err != nil {
@@ -74,35 +80,34 @@ func (p *ReplicaPlan) Apply(ctx context.Context, options Options, reportSkip fun
 	applyByLevel(bottomUp, u.finishDirectory)
 	p.findConcurrentChanges(ctx, u)
 	if ctx.Err() == nil && u.summary.ErrorCount > 0 && !u.hasUnknownAttributes.Load() {
-		u.recordError(ctx, saveCheckpoint(true))
+		verifiedTime, err := p.Destination.FileSystem.GetChangeTime(ctx, p.Destination.Path, false)
+		if err == nil {
+			err = saveCheckpoint(verifiedTime, true)
+		}
+		u.recordError(ctx, err)
 	}
 	return u.summary, context.Cause(ctx)
 }
 
-// startCheckpoints calls saveCheckpoint in each checkpointInterval, until the call of the function that it returns.
-func (p *ReplicaPlan) startCheckpoints(ctx context.Context, u *replicaUpdate, saveCheckpoint func(isLast bool) error) (stop func()) {
+// startCheckpoints calls saveCheckpoint periodically, until the call of the function that it returns.
+func (p *ReplicaPlan) startCheckpoints(ctx context.Context, u *replicaUpdate, saveCheckpoint func(verifiedTime int64, isLast bool) error) (stop func()) {
 	if slices.ContainsFunc(p.listNodes(), func(node *replicaNode) bool { return node.hasContent && !node.hasMetadata && node.looksCurrent() }) {
 		return func() {}
 	}
-	stopped := make(chan struct{})
+	ctx, cancel := context.WithCancel(ctx)
 	var task sync.WaitGroup
 	task.Go(func() {
-		for {
-			select {
-			case <-stopped:
-				return
-			case <-time.After(checkpointInterval):
-			}
+		for interval := checkpointInterval; contexttime.Sleep(ctx, interval); {
+			startTime := time.Now()
 			// A failed checkpoint only makes the next run read more.
-			root, err := statEntry(ctx, p.Destination, false)
-			if err == nil && !u.hasUnknownAttributes.Load() &&
-				root.FileSystem.SetAttributes(ctx, root.Path, Permissions{Mode: root.info.Mode()}, Times{Modify: root.info.ModTime()}) == nil {
-				_ = saveCheckpoint(false)
+			if verifiedTime, err := p.verifyCheckpoint(ctx, u); err == nil && !u.hasUnknownAttributes.Load() {
+				_ = saveCheckpoint(verifiedTime, false)
 			}
+			interval = max(checkpointInterval, checkpointIntervalFactor*time.Since(startTime))
 		}
 	})
 	return func() {
-		close(stopped)
+		cancel()
 		task.Wait()
 	}
 }
@@ -175,8 +180,13 @@ func (u *replicaUpdate) removeObsoleteTarget(ctx context.Context, node *replicaN
 func (u *replicaUpdate) createDirectory(ctx context.Context, node *replicaNode) {
 	if node.source.isDirectory() && !node.target.isDirectory() {
 		if node.err = node.parent.err; node.err == nil {
-			node.err = node.target.root.FileSystem.Mkdir(ctx, node.target.getLocation().Path, ownerPermissions)
+			target := node.target.getLocation()
+			node.err = target.FileSystem.Mkdir(ctx, target.Path, ownerPermissions)
 			u.recordError(ctx, node.err)
+			// Without the key, checkDirectory compares every file of the directory.
+			if created, err := statEntry(ctx, target, false); err == nil {
+				node.directoryKey = created.getInodeKey()
+			}
 		}
 	}
 }

@@ -67,7 +67,7 @@ func hasSizeAndTimeOf(target, source entry) bool {
 func (p *ReplicaPlan) inspectTarget(ctx context.Context, node *replicaNode) (err error) {
 	if parent := node.parent; parent != nil {
 		isChanged := func(n *replicaNode) bool { return n.target.getIdentity().ChangeTime > p.VerifiedTime }
-		node.mayHaveMoved = parent.mayHaveMoved || p.IsComplete && isChanged(node) && isChanged(parent)
+		node.mayHaveMoved = parent.mayHaveMoved || isChanged(node) && isChanged(parent)
 	}
 	switch {
 	case p.isKnownCurrent(node):

@@ -63,6 +63,8 @@ type replicaNode struct {
 	targetVerdict
 	// entryCount is the number of entries that the target of this directory has after a complete update.
 	entryCount int
+	// directoryKey identifies the target directory that the update has inspected or created.
+	directoryKey inodeKey
 	// needsUpdate means that the entries or the attributes of this directory change.
 	needsUpdate bool
 	// err is the reason why this path, and all below it, cannot be updated.

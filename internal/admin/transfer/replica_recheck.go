@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 )
 
-// The ctime of the destination's root after an update vouches for every file with an earlier ctime. So the update
-// ends with a listing, and compares each file whose ctime is neither from before the update nor one that it has seen or caused.
+// The ctime of the destination's root after an update vouches for every file with an earlier ctime. So a listing precedes each
+// checkpoint and the end of the update, and compares each file whose ctime is neither from before the update nor one that it has seen or caused.
 
 // fileVersion is a file of the destination with one of its ctimes.
 type fileVersion struct {
@@ -25,10 +26,11 @@ func getFileVersion(file entry) fileVersion {
 	return fileVersion{file.getInodeKey(), file.getIdentity().ChangeTime}
 }
 
-// addVersion reports whether the version is new.
-func (c *checkedVersions) addVersion(file entry) (isNew bool) {
-	_, wasPresent := c.versions.LoadOrStore(getFileVersion(file), nil)
-	return !wasPresent
+func (c *checkedVersions) addVersion(file entry) { c.versions.Store(getFileVersion(file), nil) }
+
+func (c *checkedVersions) hasVersion(file entry) bool {
+	_, isPresent := c.versions.Load(getFileVersion(file))
+	return isPresent
 }
 
 // checkExisting precedes the first change of f.existing, which hides whether someone else has changed it since the plan.
@@ -57,34 +59,86 @@ func (u *replicaUpdate) replicateAndRecord(ctx context.Context, file *replicaFil
 func (p *ReplicaPlan) HasUncheckedFile() bool { return p.hasUncheckedFile.Load() }
 
 func (p *ReplicaPlan) findConcurrentChanges(ctx context.Context, u *replicaUpdate) {
-	recordFailure := func(err error) {
-		// The owner of a copy can lack the rights that its mode gives to others.
-		if err != nil && !errors.Is(err, fs.ErrPermission) && ctx.Err() == nil {
-			p.hasUncheckedFile.Store(true)
-			u.recordAttributeError(ctx, err)
-		}
-	}
 	isComplete := u.summary.ErrorCount == 0
-	directories := slices.DeleteFunc(p.listNodes(), func(node *replicaNode) bool { return node.err != nil || !node.source.isDirectory() })
-	_ = applyInParallel(ctx, directories, func(node *replicaNode) { // The caller notices the end of ctx.
-		source, target := node.source.getLocation(), node.target.getLocation()
-		entryCount := 0
-		for info, err := range target.FileSystem.ListDirectory(ctx, target.Path) {
-			if err != nil {
-				recordFailure(err)
-				return
+	_ = applyInParallel(ctx, p.listDirectories(), func(node *replicaNode) { // The caller notices the end of ctx.
+		entryCount, isListed := p.checkDirectory(ctx, u, node, func(entry) bool { return false }, func(err error) {
+			if ctx.Err() == nil {
+				p.hasUncheckedFile.Store(true)
+				u.recordAttributeError(ctx, err)
 			}
-			if entryCount++; info.IsDir() || target.FileSystem.GetIdentity(info).ChangeTime < p.VerifiedTime {
-				continue
-			}
-			if file := (entry{Location: target.appendPath("/" + info.Name()), info: info}); u.addVersion(file) {
-				recordFailure(p.compareWithSource(ctx, file, source.appendPath("/"+info.Name())))
-			}
-		}
-		if isComplete && entryCount != node.entryCount {
-			u.recordError(ctx, fmt.Errorf("%s has changed during the update: it has %d entries, expected %d", target.Path, entryCount, node.entryCount))
+		})
+		if isListed && isComplete && entryCount != node.entryCount {
+			u.recordError(ctx, fmt.Errorf("%s has changed during the update: it has %d entries, expected %d", node.target.getLocation().Path, entryCount, node.entryCount))
 		}
 	})
+}
+
+// verifyCheckpoint gives the destination's root a new ctime, and returns it if that is a valid Replica.VerifiedTime. It runs beside the update of the files.
+func (p *ReplicaPlan) verifyCheckpoint(ctx context.Context, u *replicaUpdate) (verifiedTime int64, err error) {
+	root, err := statEntry(ctx, p.Destination, false)
+	if err != nil {
+		return 0, err
+	}
+	if err := root.FileSystem.SetAttributes(ctx, root.Path, Permissions{Mode: root.info.Mode()}, Times{Modify: root.info.ModTime()}); err != nil {
+		return 0, err
+	}
+	if verifiedTime, err = root.FileSystem.GetChangeTime(ctx, root.Path, false); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	return verifiedTime, applyInParallel(ctx, p.listDirectories(), func(node *replicaNode) {
+		// The next update compares a file with a later ctime, and removes a temporary file that the source lacks.
+		p.checkDirectory(ctx, u, node, func(file entry) bool {
+			if file.getIdentity().ChangeTime >= verifiedTime {
+				return true
+			} else if !strings.HasPrefix(file.info.Name(), temporaryPrefix) {
+				return false
+			}
+			source, err := statTarget(ctx, node.source.getLocation().appendPath("/"+file.info.Name()), false)
+			return err == nil && source.info == nil
+		}, cancel)
+	})
+}
+
+// listDirectories returns the directories that the source and the destination both have, once the update has created them.
+func (p *ReplicaPlan) listDirectories() []*replicaNode {
+	return slices.DeleteFunc(p.listNodes(), func(node *replicaNode) bool { return node.err != nil || !node.source.isDirectory() })
+}
+
+// checkDirectory lists the target of node, and compares each file with an unchecked version, unless isSkipped accepts it.
+// If another directory has taken that path, no version counts as checked. reportFailure receives each difference and each error.
+func (p *ReplicaPlan) checkDirectory(ctx context.Context, u *replicaUpdate, node *replicaNode, isSkipped func(file entry) bool, reportFailure func(error)) (entryCount int, isListed bool) {
+	recordFailure := func(err error) {
+		// The owner of a copy can lack the rights that its mode gives to others.
+		if !errors.Is(err, fs.ErrPermission) {
+			reportFailure(err)
+		}
+	}
+	source := node.source.getLocation()
+	target, err := statEntry(ctx, node.target.getLocation(), false)
+	if err != nil {
+		recordFailure(err)
+		return 0, false
+	}
+	isReplaced := target.getInodeKey() != node.directoryKey
+	for info, err := range target.FileSystem.ListDirectory(ctx, target.Path) {
+		if err != nil {
+			recordFailure(err)
+			return entryCount, false
+		}
+		entryCount++
+		file := entry{Location: target.appendPath("/" + info.Name()), info: info}
+		if info.IsDir() || !isReplaced && (file.getIdentity().ChangeTime < p.VerifiedTime || u.hasVersion(file)) || isSkipped(file) {
+			continue
+		}
+		if err := p.compareWithSource(ctx, file, source.appendPath("/"+info.Name())); err != nil {
+			recordFailure(err)
+		} else {
+			u.addVersion(file)
+		}
+	}
+	return entryCount, true
 }
 
 func (p *ReplicaPlan) compareWithSource(ctx context.Context, target entry, location Location) error {
