@@ -23,4 +23,5 @@ The choice extends the record of expired opens instead of replacing it.
 - Linux ends all its reclaims at the first `NFS4ERR_NO_GRACE`. A client with expired locks therefore gets `NFS4ERR_RECLAIM_BAD` for its other files.
 - The hour ends one lease after the client's `RECLAIM_COMPLETE`. It first ended one lease after its new session, so a second cutoff before the reclaim lost every lock.
 - `EXCHANGE_ID` waits while the old state is being released. Otherwise a client that returns at that moment conflicts with its own lock.
-- Share denials are not kept: a plain open leaves no record that could prove a conflict.
+- Share denials are not kept: a plain open leaves no record that could prove a conflict. If another client opens and closes the file after the expiry, the MDS has the same state as if none had,
+  so a returned denial could be false. Enforcing it meanwhile would let a dead client block the file for an hour. The reclaim is refused instead, so the client knows (`TestShareDenialEndsWithTheLease`).

@@ -13,7 +13,10 @@
 **A failed attempt** kept that open for the next `exec`, which then needed no request, and ended it by a push. A paused host then blocked the writers of a program that had exited,
 and three hosts that kept starting a script made 11 of 15 opens fail. Each `exec` now costs a durable OPEN and a CLOSE.
 
-A dead host excludes writers until its lease ends. A plain open is not durable, so an `exec` between a restart and a writer's reclaim is not refused (`access/exec-before-reclaim-misses-writer`, an
-expected failure). Only a wait of every `exec` for every client's grace, or a commit for each open, could refuse it.
+A dead host excludes writers until its lease ends.
 
-**Tests.** `user/running-program-is-overwritten` and `client/running-program-excludes-writers`.
+**An `exec` between a restart and a writer's reclaim** was not refused, because a plain open is not durable. Only a file with an execute bit can be run, so its write opens are now durable, also those
+that precede the `chmod`. `access/exec-before-reclaim-misses-writer` failed before. Opening and closing such a file for writing each cost a commit; not measured. A file that gets its first execute bit
+between the restart and the reclaim is still missed, as is an open from before the upgrade. To refuse that `exec`, every first one would have to wait for every client's grace.
+
+**Tests.** `access/exec-after-chmod-in-grace-misses-writer` is the expected failure. `user/running-program-is-overwritten` and `client/running-program-excludes-writers`.

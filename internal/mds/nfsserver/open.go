@@ -142,7 +142,8 @@ func (o *opening) openByHandle(file object.FileID) error {
 		return err
 	}
 	// A restored open skips the permission check, so the caller's identity says nothing about its rights.
-	o.request.MayNeedRoot = o.request.MayNeedRoot || o.peer.access.TrustsRoot && o.request.IsReclaim && o.request.Access&^getUnprivilegedAccess(&inode) != 0
+	o.request.MayNeedRoot = o.request.MayNeedRoot || o.peer.access.TrustsRoot && o.request.IsReclaim && o.request.Access&^getUnprivilegedAccess(&inode) != 0 &&
+		o.request.Access&^o.opens.GetRecordedUserAccess(o.client, file, o.principal) != 0
 	o.request.IsRecovery = !o.request.IsReclaim && o.isCachedByLinux(&inode) && !o.isSystemCall()
 	o.request.WasRelayed = (o.request.IsReclaim || o.request.IsRecovery) && o.isCachedByLinux(&inode) && o.opens.HadRelayedWrites(file, o.sessions.GetOwnerID(o.client))
 	if o.isReopen = o.request.IsRecovery && o.opens.IsRequestedReopen(o.request, file); o.isReopen {
@@ -356,6 +357,7 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 	})
 	if err == nil {
 		o.invalidateForOpen(&o.request)
+		o.recordRights(file)
 	}
 	isNewReader := o.request.Access&openstate.ShareRead != 0 && !o.request.IsReclaim && !o.request.IsCreator
 	if err == nil && isNewReader && o.opens.HasOtherReadWriter(o.client, file) {

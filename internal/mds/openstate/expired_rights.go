@@ -45,8 +45,8 @@ func (e *expiredRights) CodeXDR(c *xdr.Codec) {
 	}
 }
 
-// maxExpiredRightCount has room for each open of a client, and for the confinedOpens of as many open and unreclaimed files.
-const maxExpiredRightCount = 3 * MaxStateIDCount
+// maxExpiredRightCount has room for each open of a client, for as many unreclaimed ones, and for the confinedOpens of their files.
+const maxExpiredRightCount = 4 * MaxStateIDCount
 
 // collectExpiredRights requires that files is sorted.
 func (t *Table) collectExpiredRights(client clientstate.Key, files []object.FileID) (e expiredRights) {
@@ -63,6 +63,9 @@ func (t *Table) collectExpiredRights(client clientstate.Key, files []object.File
 		t.visitHolder(client, id, func(_ *file, h *holder) {
 			for _, o := range h.opens {
 				e.rights = append(e.rights, expiredRight{file: id, uid: o.uid, access: o.access, mayNeedRoot: o.mayNeedRoot})
+			}
+			for _, right := range h.listUnreclaimedRights() {
+				e.rights = append(e.rights, expiredRight{file: id, uid: right.uid, access: right.access, mayNeedRoot: right.mayNeedRoot})
 			}
 			if h.hasRelayedWrites() || h.unreclaimed != nil && h.relay == relayActive {
 				e.relayedFiles = append(e.relayedFiles, id)

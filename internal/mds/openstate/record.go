@@ -29,6 +29,7 @@ type record struct {
 	// lockingOwnerHashes identifies the opens under which locks were taken.
 	lockingOwnerHashes []uint64
 	hasRelayedWrites   bool
+	rights             []recordedRight
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
@@ -46,6 +47,9 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 		r.confined.CodeXDR(c)
 		xdr.SliceFunc(c, &r.lockingOwnerHashes, MaxLockCount, xdr.Uint64[uint64])
 		xdr.Bool(c, &r.hasRelayedWrites)
+		if c.HasMoreFields() {
+			xdr.Slice(c, &r.rights, MaxStateIDCount)
+		}
 	}
 }
 
@@ -75,8 +79,9 @@ func (h *holder) buildRecord() *record {
 		return h.unreclaimed
 	}
 	var deny Share
+	var rights []recordedRight
 	for _, o := range h.opens {
-		deny |= o.deny
+		deny, rights = deny|o.deny, addRight(rights, o)
 	}
 	var locks []rangelock.Lock
 	var lockingOwnerHashes []uint64
@@ -92,10 +97,13 @@ func (h *holder) buildRecord() *record {
 	if len(h.opens) == 0 {
 		h.confined = confinedOpens{}
 	}
-	if deny == 0 && len(locks) == 0 && access == 0 && h.confined.access == 0 && !h.hasRelayedWrites() {
+	if deny == 0 && len(locks) == 0 && access == 0 && h.confined.access == 0 && !h.hasRelayedWrites() && len(rights) == 0 {
 		return nil
 	}
-	return &record{deny: deny, locks: locks, access: access, confined: h.confined, lockingOwnerHashes: slices.Compact(lockingOwnerHashes), hasRelayedWrites: h.hasRelayedWrites()}
+	return &record{
+		deny: deny, locks: locks, access: access, confined: h.confined,
+		lockingOwnerHashes: slices.Compact(lockingOwnerHashes), hasRelayedWrites: h.hasRelayedWrites(), rights: rights,
+	}
 }
 
 // saveRecord submits or deletes the record of h, and updates f.recorded and the lock counts.
