@@ -12,6 +12,9 @@
 | Success, and keep the reservation | The quota is exceeded. |
 | `EDQUOT` or `EXDEV` | A move that fits fails, if the writer is dead or idle. |
 
+**Attempt.** A build answered `EXDEV` wherever the move would wait, so that `mv` would copy without those locks. The script's `rename` of a file that fits then failed. The wait also covers live writers,
+so every program that publishes a result by `rename` would get that error near the limit, against "its usage moves atomically". It was not kept.
+
 It takes a move that leaves less of the quota than the dead writer has reserved. `mirrorfs evict` ends the wait.
 
 **Expected failure:** `access/move-into-quota-blocks-source-directory`.

@@ -9,8 +9,8 @@
 **Fix.** A removed file without a known open leaves its quota at once, and is charged again at a reclaim. Delaying the writer
 instead would let a dead client block an unrelated job for the whole grace period.
 
-**Limit.** The former quota is kept in memory. A file that is reclaimed only after a second restart does not count until it
-is closed.
+**A second restart.** The former quota was kept in memory, so a file that was reclaimed only after a second restart did not count until it was closed. It is now 8 more bytes
+in the orphan's record, in the same commit. `access/second-restart-uncounts-removed-file` failed before.
 
 **Tests.** Each of `access/removed-files-fill-quota-in-grace` and `mds/grace-keeps-removed-file-in-quota` failed in 1 of 1
 runs before the fix, and passed 3 of 3 with it. `TestUnchargedOrphanCountsAgainAfterReclaim` covers the reclaim.

@@ -7,7 +7,7 @@
 
 **Cause.** A restore did not apply the rule that links cross no quota boundary.
 
-**Fix.** It refuses such a link, whose entry stays in the trash. The charge cannot move at the removal instead, because an inode does not
+**First fix.** It refuses such a link, whose entry stays in the trash. The charge cannot move at the removal instead, because an inode does not
 know its other names.
 
 **Cost.** The link can be restored only within the other quota, or after the other name is gone.
@@ -15,7 +15,8 @@ know its other names.
 **Tests.** `operator/restored-link-keeps-former-quota` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
 
 **Undone.** The next independent test could not restore a tree whose links preceded a quota: `operator/trash-restore-refuses-older-link`.
-That is worse than a wrong charge, which a rename corrects. The first script is an expected failure.
+That is worse than a wrong charge, which a rename corrects.
 
-**Considered.** The table of hard links does give the remaining name, so a removal could move the charge. It cannot be refused, though, so it
-would bypass the other quota's admission and take bytes that are reserved for accepted writes. This was judged by reading, and not built.
+**Second fix.** The removal that leaves a file with one name moves its charge to that name's quota, which the table of hard links gives. No limit refuses that, because the file is in that tree already: it
+has the effect of a lower limit, under which accepted writes keep their reservations. The first script failed before, and passes. It also covers links from before a quota. It costs such a removal one scan
+of that table, if the cluster has a quota; not measured. A file that an earlier release has left with one name and a wrong charge keeps it until it is renamed.

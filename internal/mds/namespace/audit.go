@@ -241,9 +241,9 @@ func (n *Namespace) searchAuditedLink(id object.FileID) (link linkPosition, isAu
 // listLiveLinks returns the directory of the last name for an orphan.
 func (n *Namespace) listLiveLinks(inode *Inode) (links []linkPosition, err error) {
 	if inode.LinkCount == 0 {
-		value, _, err := n.leader.Get(makeFileKey(orphanTable, inode.ID))
-		if len(value) == binary.Size(inode.ID) {
-			links = append(links, linkPosition{directory: object.FileID(binary.BigEndian.Uint64(value))})
+		record, _, err := n.readOrphanRecord(inode.ID)
+		if record.directory != 0 {
+			links = append(links, linkPosition{directory: record.directory})
 		}
 		return links, err
 	}

@@ -15,7 +15,7 @@ const (
 	inodeTable    = 'i' // file ID -> Inode
 	bucketTable   = 'd' // directory ID, name hash -> bucket
 	xattrTable    = 'e' // file ID, name -> value
-	orphanTable   = 'o' // file ID -> the directory of its last name, or nothing
+	orphanTable   = 'o' // file ID -> an orphanRecord
 	symlinkTable  = 't' // file ID -> target
 	hardLinkTable = 'u' // file ID, directory ID, cookie -> nothing, or its creation time as a SnapshotID; omits the link in Inode.Parent
 

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"encoding/binary"
 	"slices"
 	"syscall"
 
@@ -208,11 +207,11 @@ func (t *transaction) decrementLinkCount(file *Inode, directory object.FileID, n
 	file.ChangeTime = now
 	t.markChanged(file)
 	if file.LinkCount > 0 {
-		return 0, nil
+		return 0, t.chargeRemainingLink(file, directory)
 	}
 	if file.trashCount > 0 {
 		t.namespace.trash.addedBytes.Add(file.GetSpaceUsed())
 	}
-	t.batch.Set(makeFileKey(orphanTable, file.ID), binary.BigEndian.AppendUint64(nil, uint64(directory)))
+	t.batch.Set(makeFileKey(orphanTable, file.ID), orphanRecord{directory: directory}.encodeValue())
 	return file.ID, nil
 }

@@ -10,6 +10,29 @@ import (
 
 const orphanPageLength = 1024
 
+// orphanRecord is the value in orphanTable. Its fields are optional, and 0 if absent.
+type orphanRecord struct {
+	// directory had the file's last name.
+	directory object.FileID
+	// formerQuota is the quota out of which UnchargeOrphan has taken the file.
+	formerQuota quotaID
+}
+
+func (n *Namespace) readOrphanRecord(id object.FileID) (record orphanRecord, isFound bool, err error) {
+	value, isFound, err := n.leader.Get(makeFileKey(orphanTable, id))
+	var fields [16]byte
+	copy(fields[:], value)
+	return orphanRecord{object.FileID(binary.BigEndian.Uint64(fields[:])), quotaID(binary.BigEndian.Uint64(fields[8:]))}, isFound, err
+}
+
+func (r orphanRecord) encodeValue() []byte {
+	value := binary.BigEndian.AppendUint64(nil, uint64(r.directory))
+	if r.formerQuota != 0 {
+		value = binary.BigEndian.AppendUint64(value, uint64(r.formerQuota))
+	}
+	return value
+}
+
 // ScanOrphans calls visit for each regular file without a link, in ID order, until it returns
 // false. visit may block and may call the Namespace.
 func (n *Namespace) ScanOrphans(visit func(object.FileID) bool) error {

@@ -97,9 +97,7 @@ type quotaTable struct {
 	hasSettled   atomic.Bool
 	scanRequests chan struct{}
 	reservations reservationTable
-	// formerQuotaByOrphan maps the object.FileID of each file of UnchargeOrphan to its quotaID.
-	formerQuotaByOrphan sync.Map
-	// unclaimedOrphanBytes sums the space of those files, in or outside a quota.
+	// unclaimedOrphanBytes sums the space of the files of UnchargeOrphan, in or outside a quota.
 	unclaimedOrphanBytes atomic.Uint64
 }
 

@@ -137,10 +137,10 @@ func (n *Namespace) scanTree(ctx context.Context, q *quota) error {
 // chargeOrphans follows scanTree, and charges the open files that lost their last name in the tree of q before the scan reached it.
 func (n *Namespace) chargeOrphans(q *quota) (chargeErr error) {
 	scanErr := n.ScanOrphans(func(id object.FileID) bool {
-		chargeErr = n.changeOrphanQuota(id, func(orphan *Inode) quotaID {
+		chargeErr = n.changeOrphanQuota(id, func(orphan *Inode, record orphanRecord) quotaID {
 			// An orphan whose directory is unknown or gone belongs to no tree.
-			if links, _ := n.listLiveLinks(orphan); len(links) == 1 && n.quotas.find(orphan.quota.id) == nil {
-				if directory, err := n.ReadUnlockedInode(links[0].directory); err == nil && n.quotas.find(directory.quota.id) == q {
+			if record.directory != 0 && n.quotas.find(orphan.quota.id) == nil {
+				if directory, err := n.ReadUnlockedInode(record.directory); err == nil && n.quotas.find(directory.quota.id) == q {
 					return q.id
 				}
 			}

@@ -146,6 +146,28 @@ func (t *transaction) moveCharge(source, target *resolution, targetAncestors []o
 	return nil
 }
 
+// chargeRemainingLink follows the loss of the name that file had in directory. A restore or a new quota can leave two names in
+// different quotas, so a file with one name left then counts where that name is. No limit refuses this, because the file is there already.
+func (t *transaction) chargeRemainingLink(file *Inode, directory object.FileID) error {
+	n, stored := t.namespace, &t.getMember(file.ID).node.inode
+	if file.LinkCount != 1 || len(n.quotas.getAll()) == 0 {
+		return nil
+	}
+	links, err := n.listLiveLinks(stored)
+	if err != nil || len(links) != 2 {
+		return err
+	}
+	remaining := links[0].directory
+	if remaining == directory {
+		remaining = links[1].directory
+	}
+	parent, err := n.ReadUnlockedInode(remaining)
+	if err == nil && n.quotas.find(parent.quota.id) != n.quotas.find(file.quota.id) {
+		t.assignQuota(file, parent.quota.id)
+	}
+	return err
+}
+
 // checkDirectoryMove takes the quotas of the two parents. It delays a move in a tree that is being
 // scanned, because the scan could miss the directory.
 func (table *quotaTable) checkDirectoryMove(from, to *quota, targetAncestors []object.FileID) error {

@@ -83,10 +83,7 @@ func (q *quota) checkSpaceAfterCloses(addition QuotaAmount) error {
 // UnchargeOrphan takes a file without a link out of its quota. It is for a file
 // that nobody is known to have open, and that is kept only for a possible reclaim.
 func (n *Namespace) UnchargeOrphan(id object.FileID) error {
-	return n.changeOrphanQuota(id, func(orphan *Inode) quotaID {
-		if orphan.quota.id != 0 {
-			n.quotas.formerQuotaByOrphan.Store(id, orphan.quota.id)
-		}
+	return n.changeOrphanQuota(id, func(orphan *Inode, _ orphanRecord) quotaID {
 		if !orphan.isReferenced() {
 			n.quotas.unclaimedOrphanBytes.Add(orphan.GetSpaceUsed())
 		}
@@ -99,14 +96,18 @@ func (n *Namespace) GetUnclaimedOrphanBytes() uint64 { return n.quotas.unclaimed
 
 // RechargeOrphan reverses UnchargeOrphan. It does nothing for any other file.
 func (n *Namespace) RechargeOrphan(id object.FileID) error {
-	former, found := n.quotas.formerQuotaByOrphan.LoadAndDelete(id)
-	if !found {
+	if len(n.quotas.getAll()) == 0 {
 		return nil
 	}
-	return n.changeOrphanQuota(id, func(*Inode) quotaID { return former.(quotaID) })
+	return n.changeOrphanQuota(id, func(orphan *Inode, record orphanRecord) quotaID {
+		if n.quotas.find(record.formerQuota) == nil {
+			return orphan.quota.id
+		}
+		return record.formerQuota
+	})
 }
 
-func (n *Namespace) changeOrphanQuota(id object.FileID, chooseQuota func(orphan *Inode) quotaID) error {
+func (n *Namespace) changeOrphanQuota(id object.FileID, chooseQuota func(orphan *Inode, record orphanRecord) quotaID) error {
 	t, inode, err := n.lockInode(id)
 	if errors.Is(err, syscall.ESTALE) {
 		return nil
@@ -117,7 +118,17 @@ func (n *Namespace) changeOrphanQuota(id object.FileID, chooseQuota func(orphan 
 	if inode.LinkCount > 0 {
 		return nil
 	}
-	if chosen := chooseQuota(inode); chosen != inode.quota.id {
+	record, hasRecord, err := n.readOrphanRecord(id)
+	if err != nil {
+		return err
+	}
+	if chosen := chooseQuota(inode, record); chosen != inode.quota.id {
+		if record.formerQuota = 0; chosen == 0 {
+			record.formerQuota = inode.quota.id
+		}
+		if hasRecord {
+			t.batch.Set(makeFileKey(orphanTable, id), record.encodeValue())
+		}
 		t.assignQuota(inode, chosen)
 		t.commit(nil, id)
 	}

@@ -55,11 +55,11 @@ func (n *Namespace) hasAncestor(inode *Inode, root object.FileID) (bool, error) 
 		return isInside, err
 	}
 	if inode.LinkCount == 0 {
-		value, _, err := n.leader.Get(makeFileKey(orphanTable, inode.ID))
-		if err != nil || len(value) != binary.Size(root) {
+		record, _, err := n.readOrphanRecord(inode.ID)
+		if err != nil || record.directory == 0 {
 			return false, err
 		}
-		return n.isDirectoryInSubtree(object.FileID(binary.BigEndian.Uint64(value)), root)
+		return n.isDirectoryInSubtree(record.directory, root)
 	}
 	var directories []object.FileID
 	err := scanFileKeys(n.leader, hardLinkTable, inode.ID, func(suffix []byte) bool {

@@ -240,7 +240,6 @@ func (i *Inode) isReferenced() bool {
 // must stay, because it is in the trash or a snapshot, or has been restored. A file in the trash stops counting in
 // its quota only now, because it could grow while it was open.
 func (n *Namespace) RetainOrphan(id object.FileID) (isRetained bool, err error) {
-	n.quotas.formerQuotaByOrphan.Delete(id)
 	t, inode, err := n.lockInode(id)
 	if err != nil {
 		return false, err
