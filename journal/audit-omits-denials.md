@@ -14,8 +14,13 @@ program by a user who may only read it or only execute it is `unknown`, because 
 
 **Not possible.** An entry for each refusal of Linux NFS: after one ACCESS, it refuses further calls from its cache. The original script required one for a `setxattr` that
 sends no request, so it accepts the user's gap there, and rejects every `ok` entry of a refused call. It also makes each call as a new user, for whom no earlier gap counts.
-A mount likewise gets no request for a refused `fchmod`: `fuse_do_setattr` calls `setattr_prepare` first (`access/audit-omits-denial-on-descriptor`, an expected failure). A bind mount
-or a security module refuses a call whose requests equal those of a permitted one. A gap for every user who opens a file would hide the real gaps.
+A mount likewise gets no request for a refused `fchmod`: `fuse_do_setattr` calls `setattr_prepare` first (`access/audit-omits-denial-on-descriptor`, an expected failure). A security module
+refuses a call whose requests equal those of a permitted one. A gap for every user who opens a file would hide the real gaps. Without `default_permissions` the mount would get that request, but the kernel would then
+apply no ACL, and `FUSE_POSIX_ACL` sets that option.
+
+**Bind mounts.** A LOOKUP does not tell through which mount it has come. If the caller's mount table has a read-only mount of the file system, a changing call now gets a gap, also root's. So does an `exec` beside
+one with `noexec`. `access/audit-omits-denial-by-bind-mount` failed before. In an audited tree, each LOOKUP of a changing call reads that table, and each of root reads its system call; not measured.
+A removal or rename in the working directory is refused before any LOOKUP.
 
 **Special callers.** Root was assumed to pass every check, and a 32-bit call was decoded by the 64-bit table. Root without its capabilities, and a caller with a stack below
 4 GiB, now get a gap (`access/audit-omits-denials-of-special-callers`). That costs root one `capget` for each lookup in an audited tree.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/auditlog"
 )
@@ -46,15 +47,22 @@ func (fs *fileSystem) reportKernelDenial(ctx context.Context, header *fuse.InHea
 	if directory := fs.nodes.get(header.NodeId); file == nil && directory != nil {
 		isAudited = directory.isAudited.Load()
 	}
-	if !isAudited || overridesPermissions(header) || fs.pathCalls.IsChild(header.Pid) {
+	if !isAudited || fs.pathCalls.IsChild(header.Pid) {
+		return
+	}
+	traced := readSystemCall(header.Pid)
+	call := traced.decodePathCall()
+	if errno := fs.findMountRefusal(header, call); errno != 0 {
+		fs.reportAuditGap(ctx, header, denial{fs.getHandle(header.NodeId), name, auditlog.Gap, errno})
+	}
+	if overridesPermissions(header) {
 		return
 	}
 	parent, err := fs.client.GetAttributes(ctx, fs.getHandle(header.NodeId))
 	if err != nil {
 		return // The directory is gone or the call is interrupted, so that fails for another reason.
 	}
-	traced, cached := readSystemCall(header.Pid), fs.credentials.getContext(header.Caller)
-	call := traced.decodePathCall()
+	cached := fs.credentials.getContext(header.Caller)
 	if call.paths == nil || header.Uid == 0 || traced.is32Bit || cached.hasHiddenGroups || cached.capabilities != nil {
 		fs.reportAuditGap(ctx, header, denial{parent.Handle, name, auditlog.Gap, syscall.EACCES})
 		return
@@ -71,6 +79,22 @@ func (fs *fileSystem) reportKernelDenial(ctx context.Context, header *fuse.InHea
 	} else if found.errno != 0 {
 		fs.sendDenial(ctx, header, found)
 	}
+}
+
+// findMountRefusal returns the error with which a bind mount in the caller's namespace would refuse call, or 0. No request
+// tells through which mount it has come, so that is a gap. The denials of a read-only file system have entries, except for root's.
+func (fs *fileSystem) findMountRefusal(header *fuse.InHeader, call pathCall) syscall.Errno {
+	isOpen := call.operation == auditlog.Open
+	option, errno := "ro", syscall.EROFS
+	switch {
+	case call.paths == nil:
+		return 0
+	case isOpen && call.openFlags&fsclient.OpenForExecution != 0:
+		option, errno = "noexec", syscall.EACCES
+	case !call.isChange() && (!isOpen || call.openFlags&unix.O_CREAT == 0), fs.isReadOnly && header.Uid != 0:
+		return 0
+	}
+	return requireCondition(!mountpoint.HasMountOption(readThreadFile(header.Pid, "mountinfo"), fs.device, option), errno)
 }
 
 // overridesPermissions reports whether the caller is root, and is not known to lack a capability with which the kernel permits every call.

@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -83,16 +85,33 @@ func LeadsToDevice(path string, device uint64) bool {
 	return err == nil && current == device
 }
 
+// HasMountOption reports whether mountInfo, the content of /proc/ID/mountinfo, has a mount of device with option.
+func HasMountOption(mountInfo string, device uint64, option string) bool {
+	for fields := range listDeviceMounts(mountInfo, device) {
+		if slices.Contains(strings.Split(fields[5], ","), option) {
+			return true
+		}
+	}
+	return false
+}
+
+// listDeviceMounts yields the fields of each line of mountInfo that describes a mount of device.
+func listDeviceMounts(mountInfo string, device uint64) iter.Seq[[]string] {
+	return func(yield func([]string) bool) {
+		deviceField := formatDevice(device)
+		for line := range strings.Lines(mountInfo) {
+			if fields := strings.Split(line, " "); len(fields) >= 6 && fields[2] == deviceField && !yield(fields) {
+				return
+			}
+		}
+	}
+}
+
 // FindDevice returns a path to a mount of device in the mount namespace of one of threadIDs. It prefers a writable mount.
 func FindDevice(device uint64, threadIDs []uint32) (path string, isFound bool) {
-	deviceField := formatDevice(device)
 	for _, threadID := range threadIDs {
 		mounts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", threadID)) // The thread may have ended.
-		for line := range strings.Lines(string(mounts)) {
-			fields := strings.Split(line, " ")
-			if len(fields) < 6 || fields[2] != deviceField {
-				continue
-			}
+		for fields := range listDeviceMounts(string(mounts), device) {
 			if candidate := fmt.Sprintf("/proc/%d/root%s", threadID, pathUnescaper.Replace(fields[4])); LeadsToDevice(candidate, device) {
 				if path = candidate; strings.HasPrefix(fields[5], "rw") {
 					return path, true
