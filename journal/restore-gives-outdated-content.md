@@ -29,7 +29,9 @@ candidates are all dead, and the record cannot tell that truncate, which must al
 - A hole at the end of a file, and a truncate that has reached no mirror, exist only in the metadata, so no restore can find them. To store them, every truncate would
   have to wait for a data server, and fail in an outage that it now survives. `restore-loses-size-change-of-metadata-only` is the expected failure.
 - A flush that a Linux host still owed at the backup raises `LostFlush`, although the host may have repeated it. Nothing on the data servers tells, so the alert stays.
-- A clone of a deleted snapshot's file can still be adopted for that snapshot, where its content is readable.
+  `TestRestoreReportsRepeatedLinuxFlushAsLost` requires that result, and finds the file complete. A second flush that was interrupted too leaves objects that look the same.
+- A clone of a deleted snapshot's file can still be adopted for that snapshot, where its content is readable. The snapshot's own clone would have the same length, digest and epochs, and
+  refusing both would lose every changed file of a snapshot. `operator/restore-takes-clone-for-deleted-snapshot` is the expected failure.
 
 ## Cost
 

@@ -11,4 +11,5 @@
 **Fix.** A private attribute marks the entries of files with unfinished writes, and the copy repeats their lookup, which waits. A lookup of every skipped
 file would have cost a round trip for each. The mark was computed only after the entry was read, which missed an adoption between those two steps. It is now computed before that too.
 
-**Tests.** `operator/update-skips-unavailable-file`. `TestReadDirNeverListsAnOutdatedSizeAsFinal` holds that race open, which nothing can do from outside the process.
+**Tests.** `operator/update-skips-unavailable-file`. `TestReadDirNeverListsAnOutdatedSizeAsFinal` holds that race open. On real processes,
+`operator/update-skips-file-adopted-during-listing` starts many dry runs during the adoption of 250 files. Without the earlier computation, 4 of 6 runs missed 16 to 207 files.
