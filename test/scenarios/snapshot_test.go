@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -154,4 +155,54 @@ func TestSnapshotKeepsABlockThatOnlyAnOfflineMirrorHasIntact(t *testing.T) {
 	c.startNodes(servers[1])
 	require.NoError(t, <-truncated)
 	c.requireIntact(contentByPath{"/.snapshot/first/file": content})
+}
+
+func TestSnapshotOfIdenticalMirrorsIsReadableDuringTheirRepair(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 3, MirrorCount: 3})
+	content := generateData(1, 8192)
+	file := c.NewScriptedNativeClient("writer").CreateFile("file", content[:4096])
+	c.applyToNodes(c.KillNode, "ds0")
+	file.ReturnLayout()
+	harness.WaitUntil(t, "the layout omits ds0", func() bool {
+		if file.GetLayout(); len(file.Mirrors) == 2 {
+			return true
+		}
+		file.ReturnLayout()
+		return false
+	})
+	file.SaveData(4096, content[4096:])
+	file.ReturnLayout()
+	file.Close()
+	c.createSnapshot("first")
+	require.NoError(t, c.client.Remove(c.newContext(), "/file"))
+	expected := contentByPath{"/.snapshot/first/file": content}
+	c.requireReadable(expected)
+
+	c.applyToNodes(c.KillNode, "ds1")
+	c.requireReadable(expected)
+}
+
+func TestExplicitModifyTimeNeedsNoCloneForASnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 5})
+	content := generateData(1, 8192)
+	c.saveFiles(contentByPath{"/file": content})
+	c.WaitUntilVerified()
+	getModifyTime := func(path string) int64 {
+		info, err := c.client.Stat(c.newContext(), path)
+		require.NoError(t, err)
+		return info.ModTime().UnixNano()
+	}
+	savedTime, explicitTime := getModifyTime("/file"), time.Unix(1e9, 0)
+	c.createSnapshot("first")
+	servers := c.listMirrorServers("/file")
+	c.applyToNodes(c.KillNode, servers...)
+	require.NoError(t, c.client.Chtimes(c.newContext(), "/file", explicitTime, explicitTime))
+	require.Equal(t, explicitTime.UnixNano(), getModifyTime("/file"))
+
+	c.startNodes(servers...)
+	require.NoError(t, c.client.Truncate(c.newContext(), "/file", 1))
+	require.Equal(t, savedTime, getModifyTime("/.snapshot/first/file"))
+	c.requireReadable(contentByPath{"/.snapshot/first/file": content})
 }

@@ -16,7 +16,7 @@ const (
 	// Namespace covers inodes, directories, xattrs, ACLs, quotas, the trash and snapshots.
 	Namespace = 10
 	// Keyed covers the records and indexes of mirrors, repairs and data servers, the audit log and the clock history.
-	Keyed = 12
+	Keyed = 13
 	// Client covers the records of clients that may reclaim.
 	Client = 6
 	// Reclaimable covers the records of locks, share denials and opens.

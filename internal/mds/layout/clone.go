@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -35,6 +36,8 @@ type fileClone struct {
 	copiedBlockCount uint64
 	// isFinal means that the source may have changed, so that no new clone can replace this one.
 	isFinal bool
+	// isCopying means that the latest awaitRepairStep has ended with a repair that has not stalled.
+	isCopying atomic.Bool
 
 	sourceInode namespace.Inode
 	plan        recovery.ClonePlan
@@ -151,6 +154,7 @@ func (c *fileClone) awaitRepairStep(ctx context.Context, waiter recovery.CloneWa
 		entry.File.CloneWaiter = waiter
 		defer func() { entry.File.CloneWaiter = recovery.NoCloneWaiter }()
 		err := c.retryUntilAvailable(ctx, entry, func() error { return entry.File.CheckCloneRedundancy(c.outcome, alternative) }, nil)
+		c.isCopying.Store(!entry.File.HasStalledRound())
 		if blockCount := entry.File.CountCopiedBlocks(); blockCount > c.copiedBlockCount && c.onProgress != nil {
 			c.copiedBlockCount = blockCount
 			c.onProgress()

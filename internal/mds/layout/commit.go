@@ -236,12 +236,12 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 // changeWithoutWriter recalls the writer of file, and then runs change under the locks of the file and its inode.
 // size is nil unless change sets it.
 func (m *Manager) changeWithoutWriter(ctx context.Context, client clientstate.Key, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*recovery.File, *namespace.Inode) error) (inode namespace.Inode, err error) {
-	maxSize := object.MaxLength
+	scope := changeScope{maxSize: object.MaxLength, keepsContent: size == nil}
 	if size != nil {
-		maxSize = *size
+		scope.maxSize = *size
 	}
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
-		return m.awaitChangeWithinSize(ctx, entry, client, recovery.AttributeWaiter, maxSize, func() (err error) {
+		return m.awaitChangeWithinScope(ctx, entry, client, recovery.AttributeWaiter, scope, func() (err error) {
 			if err := layoutstate.AdmitAttributeChange(entry.File, client); err != nil {
 				return err
 			}

@@ -84,11 +84,19 @@ var errFlushInterrupted = errors.New("a flush of the file was interrupted")
 // awaitChange is awaitGrant for a write or a truncate of client. It first waits for interrupted
 // flushes, and avoids causing one. waiter is client, ServerWriter or AttributeWaiter.
 func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, attempt func() error) error {
-	return m.awaitChangeWithinSize(ctx, entry, client, waiter, object.MaxLength, attempt)
+	return m.awaitChangeWithinScope(ctx, entry, client, waiter, changeScope{maxSize: object.MaxLength}, attempt)
 }
 
-// awaitChangeWithinSize is awaitChange for a change after which the file has at most maxSize bytes.
-func (m *Manager) awaitChangeWithinSize(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, maxSize uint64, attempt func() error) error {
+// changeScope bounds the effects of a change.
+type changeScope struct {
+	// maxSize is the largest size that the file can have afterwards.
+	maxSize uint64
+	// keepsContent means that only attributes other than the size change.
+	keepsContent bool
+}
+
+// awaitChangeWithinScope is awaitChange for a change within scope.
+func (m *Manager) awaitChangeWithinScope(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, scope changeScope, attempt func() error) error {
 	m.checkIndirectWriters(entry, client)
 	isWrite := waiter != recovery.AttributeWaiter
 	if isWrite && entry.Barrier.Marks[client] != nil {
@@ -97,7 +105,7 @@ func (m *Manager) awaitChangeWithinSize(ctx context.Context, entry *filestate.En
 	if !isWrite {
 		m.recordOwnFlush(entry, client)
 	}
-	err := m.queueChange(ctx, entry, client, waiter, maxSize, attempt)
+	err := m.queueChange(ctx, entry, client, waiter, scope, attempt)
 	if err == nil && waiter != recovery.ServerWriter {
 		m.tails.UpdateTail(entry, func() { entry.HiddenTail = flushbarrier.HiddenTail{} }) // It does not follow this change of the size.
 	}
@@ -127,7 +135,7 @@ func (m *Manager) recordOwnFlush(entry *filestate.Entry, client clientstate.Key)
 	}
 }
 
-func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, maxSize uint64, attempt func() error) error {
+func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, scope changeScope, attempt func() error) error {
 	barrier := &entry.Barrier
 	// A host's late write would also undo its own truncate.
 	isBehindOwnMark := func() bool { return waiter == recovery.AttributeWaiter && barrier.Marks[client] != nil }
@@ -155,7 +163,7 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	if isBehindHoles() {
 		err := m.awaitRelayedTail(entry)
 		if errors.Is(err, tails.ErrHostStalled) {
-			revealedSize = maxSize // A truncate that removes the holes need not wait for their host.
+			revealedSize = scope.maxSize // A truncate that removes the holes need not wait for their host.
 		}
 		if err != nil && (isBehindHoles() || !errors.Is(err, tails.ErrHostStalled)) {
 			return err
@@ -181,8 +189,11 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 			entry.File.EndExtendedHold()
 			m.Scheduler.Schedule(entry)
 		}
-		if err := m.checkContentUnshared(entry, waiter, &cloneWait); err != nil {
-			return err
+		// A snapshot that is being created recognizes written files by their mtime.
+		if !scope.keepsContent || m.capture.Load() != nil {
+			if err := m.checkContentUnshared(entry, waiter, &cloneWait); err != nil {
+				return err
+			}
 		}
 		return attempt()
 	})

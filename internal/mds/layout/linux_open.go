@@ -25,7 +25,7 @@ func (m *Manager) FinalizeSize(ctx context.Context, client clientstate.Key, file
 	if !m.mayHideEarlierWrites(entry, client) {
 		return nil
 	}
-	err := m.queueChange(ctx, entry, client, recovery.AttributeWaiter, object.MaxLength, func() error { return layoutstate.AdmitAttributeChange(entry.File, client) })
+	err := m.queueChange(ctx, entry, client, recovery.AttributeWaiter, changeScope{maxSize: object.MaxLength}, func() error { return layoutstate.AdmitAttributeChange(entry.File, client) })
 	return toStatus(err, nfs4.ErrDelay)
 }
 

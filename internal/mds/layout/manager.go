@@ -97,6 +97,8 @@ type Manager struct {
 	hotFiles     hotFiles
 	// contentClones runs one cloneForSnapshots for each file at a time.
 	contentClones singleflight.Group
+	// awaitedCloneByFile has the *fileClone of each running cloneForSnapshots that a change of its file has started.
+	awaitedCloneByFile sync.Map
 	// capture is nil unless the creation of a snapshot is cloning the files that have a writer.
 	capture atomic.Pointer[Capture]
 	// FlushRecords is changed only by the Manager, with the file's entry locked.

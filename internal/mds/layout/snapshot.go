@@ -27,6 +27,8 @@ const secondCopyCheckInterval = 500 * time.Millisecond
 type contentWait struct {
 	// result is nil unless a PreserveContent is running.
 	result chan error
+	// isForChange is false for a reader's wait.
+	isForChange bool
 }
 
 // checkContentUnshared precedes each write grant and truncate, under the same lock of entry. While a snapshot holds the
@@ -36,6 +38,7 @@ func (m *Manager) checkContentUnshared(entry *filestate.Entry, waiter clientstat
 	if entry.File.IsHeldBy(waiter) {
 		return nil
 	}
+	wait.isForChange = true
 	return m.requestContentClone(entry.File.ID, wait)
 }
 
@@ -52,12 +55,12 @@ func (m *Manager) requestContentClone(file object.FileID, wait *contentWait) err
 	default:
 	}
 	if wait.result == nil {
-		result := make(chan error, 1)
+		result, isForChange := make(chan error, 1), wait.isForChange
 		wait.result = result
 		go func() {
 			ctx, cancel := context.WithTimeout(m.ctx, holdTimeout)
 			defer cancel()
-			result <- m.PreserveContent(ctx, file)
+			result <- m.preserveContent(ctx, file, isForChange)
 			m.notifyFile(file, (*filestate.Entry).WakeWaiters)
 		}()
 	}
@@ -103,11 +106,16 @@ func checkVerification(entry *filestate.Entry) error {
 
 // PreserveContent returns nil once no snapshot shares the content of file, or NFS4ERR_DELAY at the end of ctx.
 func (m *Manager) PreserveContent(ctx context.Context, file object.FileID) error {
+	return m.preserveContent(ctx, file, false)
+}
+
+// preserveContent is PreserveContent. isForChange means that a write or a truncate waits for the result.
+func (m *Manager) preserveContent(ctx context.Context, file object.FileID, isForChange bool) error {
 	for {
 		if isShared, err := m.Namespace.IsContentShared(file); err != nil || !isShared {
 			return err
 		}
-		results := m.contentClones.DoChan(strconv.FormatUint(uint64(file), 16), func() (any, error) { return nil, m.cloneForSnapshots(file) })
+		results := m.contentClones.DoChan(strconv.FormatUint(uint64(file), 16), func() (any, error) { return nil, m.cloneForSnapshots(file, isForChange) })
 		select {
 		case <-ctx.Done():
 			return nfs4.ErrDelay
@@ -119,12 +127,16 @@ func (m *Manager) PreserveContent(ctx context.Context, file object.FileID) error
 	}
 }
 
-func (m *Manager) cloneForSnapshots(file object.FileID) error {
+func (m *Manager) cloneForSnapshots(file object.FileID, isForChange bool) error {
 	clone, err := m.Namespace.BeginContentClone(file)
 	if clone == nil {
 		return err
 	}
 	dataClone := m.newServerClone(file, clone.Target, object.MaxLength)
+	if isForChange {
+		m.awaitedCloneByFile.Store(file, dataClone)
+		defer m.awaitedCloneByFile.Delete(file)
+	}
 	if err = dataClone.copyContent(m.ctx); err == nil {
 		err = m.awaitSecondCopy(clone, dataClone)
 	} else if errors.Is(err, recovery.ErrCloneFailed) {
@@ -227,18 +239,25 @@ func (m *Manager) detachLostContent(ctx context.Context, file object.FileID) (is
 }
 
 // IsBeingWritten reports whether the creation of a snapshot must clone file. That includes an open file whose
-// repair has taken its layout for a pause, because its writer would otherwise wait for the clone's second copy.
+// writer is between two grants, as in a repair's pause, because that writer would otherwise wait for the clone's second copy.
 func (m *Manager) IsBeingWritten(file object.FileID) bool {
-	if m.MayChangeWithoutGrant(file) {
+	if m.MayChangeWithoutGrant(file) || m.hasAwaitedClone(file) {
 		return true
 	}
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return false
 	}
-	isInPause := entry.Driver != nil && entry.File.IsUnverified && entry.File.Evidence != 0 && entry.File.CountAvailableCopies() > 0
+	isInPause := entry.File.IsInPause(entry.Driver != nil)
 	m.Files.Unlock(entry)
 	return isInPause && m.awaitOpens() && m.opens.HasOtherWriteOpen(0, file)
+}
+
+// hasAwaitedClone reports whether a change of file waits for a clone whose second copy is under way.
+// That clone serves no later snapshot, so the change would wait for another copy for each one that shares the content.
+func (m *Manager) hasAwaitedClone(file object.FileID) bool {
+	clone, isAwaited := m.awaitedCloneByFile.Load(file)
+	return isAwaited && clone.(*fileClone).isCopying.Load()
 }
 
 // MayChangeWithoutGrant reports whether the content or the size of file can change before its next checkContentUnshared.

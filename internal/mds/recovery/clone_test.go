@@ -127,3 +127,41 @@ func TestOnlyAnOutageDuringWritesLeavesTheContentUndecided(t *testing.T) {
 	written.ReturnIntent(writer)
 	require.True(t, written.MayChangeInRepair())
 }
+
+// newFileWithFailedMirror returns a file whose writer has lost storeB, and has returned its layout.
+func newFileWithFailedMirror(t *testing.T, mirrorCount uint32) *fixture {
+	f := newFixture(t, mirrorCount)
+	f.appendTo(listStores(f.requireGrant(writer).Mirrors)...)
+	f.setState(storeB, ServerDown)
+	f.ReturnIntent(writer)
+	return f
+}
+
+func TestPauseLastsUntilTheWaitingWriterHasItsGrant(t *testing.T) {
+	f := newFileWithFailedMirror(t, 2)
+	f.AddWaiter(writer)
+	f.runCopy(f.requireCopy(object.CopyDifferences, storeA, storeC), false)
+	require.Equal(t, ActionNone, f.Plan().Kind)
+	require.True(t, f.IsInPause(false))
+}
+
+func TestIdenticalMirrorsOfTheLatestLayoutDecideTheContent(t *testing.T) {
+	f := newFileWithFailedMirror(t, 3)
+	f.setState(storeD, ServerDown)
+	f.AddWaiter(writer)
+	f.planPastFences()
+	require.True(t, f.MayChangeInRepair(), "the offline mirror was in the latest layout")
+
+	f.writeAndReturn()
+	f.planPastFences()
+	f.restartMetadataServer()
+	require.False(t, f.MayChangeInRepair())
+
+	f.AddWaiter(writer)
+	f.planPastFences()
+	f.requireGrant(writer)
+	f.appendTo(storeA)
+	f.ReturnIntent(writer)
+	f.planPastFences()
+	require.True(t, f.MayChangeInRepair(), "a write has reached only one mirror")
+}

@@ -42,6 +42,9 @@ const expectedWriterVersion = 11
 // revokedLimitVersion is the first one with Record.RevokedSizeLimit.
 const revokedLimitVersion = 12
 
+// decidedContentVersion is the first one with Record.isContentDecided.
+const decidedContentVersion = 13
+
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
@@ -126,6 +129,9 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	}
 	if c.FormatVersion == 0 || c.FormatVersion >= revokedLimitVersion {
 		r.RevokedSizeLimit.CodeXDR(c)
+	}
+	if r.Evidence != 0 && (c.FormatVersion == 0 || c.FormatVersion >= decidedContentVersion) {
+		xdr.Bool(c, &r.isContentDecided)
 	}
 }
 

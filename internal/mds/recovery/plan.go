@@ -158,7 +158,7 @@ func (p *repairPlanner) markVerified(status object.Status) {
 	}
 	p.Length, p.Digest = status.Length, status.Digest
 	p.IsUnverified, p.Evidence, p.HasUndecidedWrites = false, 0, false
-	p.Adopted = AdoptedContent{}
+	p.Adopted, p.isContentDecided = AdoptedContent{}, false
 	p.tail.recoverSize(status.Length)
 	p.resetRound()
 	p.markChanged()

@@ -47,6 +47,8 @@ type Record struct {
 	// HasUndecidedWrites is true from the revocation of a writer until the choice of a source, a verification, or the
 	// loss of every mirror. Meanwhile its writes can still change the content and size that readers see.
 	HasUndecidedWrites bool
+	// isContentDecided means that an unfinished repair has found all mirrors of the latest layout identical. It lasts until the next grant.
+	isContentDecided bool
 	// Adopted is zero unless the current repair has chosen a source.
 	Adopted AdoptedContent
 	// UncomparedSources has the latest one of each server, oldest first.

@@ -72,6 +72,7 @@ func (p *repairPlanner) planRepair() Action {
 			targets = append(targets, mirror)
 		}
 	}
+	p.trust.recordDecidedContent(source)
 	identical = p.selectOnePerDomain(identical)
 	targets = slices.DeleteFunc(targets, func(target *Mirror) bool { return sharesDomain(p.environment, target, identical) })
 	peers := slices.Concat(identical, targets)

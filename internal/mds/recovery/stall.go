@@ -20,6 +20,16 @@ func (p *repairPlanner) stall(blocker Blocker) Action {
 	return Action{Blocker: blocker}
 }
 
+// HasStalledRound reports whether the repair has run out of work, and has found none since.
+func (p *repairPlanner) HasStalledRound() bool { return p.round.stalledVersion != 0 }
+
+// IsInPause reports whether a repair has taken the layout of a writer, and will let that writer resume. isPlanRunning
+// means that the caller is performing the actions of Plan. That ends with the pause, which precedes the waiting writer's grant.
+func (p *repairPlanner) IsInPause(isPlanRunning bool) bool {
+	isActive := isPlanRunning && p.IsUnverified || p.grants.hasWaitingWriter() && !p.HasStalledRound()
+	return isActive && p.Evidence != 0 && p.trust.CountAvailableCopies() > 0
+}
+
 // isStalled reports whether the cause of the latest stall persists. The registry version does not cover free space.
 func (p *repairPlanner) isStalled() bool {
 	if p.round.stalledVersion != p.environment.GetRegistryVersion() || p.isSuspensionOver() || p.isDamageRetryDue() {

@@ -94,7 +94,7 @@ func (t *mirrorTrust) ObserveServers() {
 // trackGrant records that the mirrors may differ from now on, through the writes of intent.
 func (t *mirrorTrust) trackGrant(intent Intent) {
 	t.advanceRepetition(repetitionRequested, repetitionDue)
-	t.IsUnverified = true
+	t.IsUnverified, t.isContentDecided = true, false
 	t.MayHaveSavedTail = t.MayHaveSavedTail || !intent.UsesWriteBack
 	t.pauseTime = t.environment.Now().Add(t.timing.WriteInterval)
 	t.evidenceAge = evidenceAfterGrant

@@ -1,6 +1,9 @@
 package recovery
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // evidenceWithoutFailedWrite has the reasons for a repair that do not suggest a write which reached only some mirrors.
 const evidenceWithoutFailedWrite = EvidenceDamage | EvidenceRelocation | EvidenceMirrorCount | EvidenceClone | EvidenceOutageAfterClose | EvidenceDataLoss
@@ -10,7 +13,23 @@ const evidenceWithoutFailedWrite = EvidenceDamage | EvidenceRelocation | Evidenc
 func (t *mirrorTrust) MayChangeInRepair() bool {
 	t.ObserveServers()
 	isRepairFinal := t.isDataLost() || t.hasDamagedSource() && !t.hasUnexaminedMirror()
-	return (t.IsUnverified && t.Evidence&^evidenceWithoutFailedWrite != 0 || t.AwaitsCandidate()) && !isRepairFinal
+	return (t.mayHaveFailedWrite() || t.AwaitsCandidate()) && !isRepairFinal
+}
+
+func (t *mirrorTrust) mayHaveFailedWrite() bool {
+	return t.IsUnverified && t.Evidence&^evidenceWithoutFailedWrite != 0 && !t.isContentDecided
+}
+
+// recordDecidedContent sets Record.isContentDecided if every mirror that can become a later source is identical to source.
+func (t *mirrorTrust) recordDecidedContent(source *Mirror) {
+	mirrors := t.selectMirrors((*Mirror).ReceivesWrites)
+	mayDiffer := func(mirror *Mirror) bool {
+		return !mirror.isFenced() || mirror.isDamaged() || !mirror.round.status.HasSameContent(source.round.status)
+	}
+	if t.mayHaveFailedWrite() && !t.hasPendingAppend() && t.countDomains(mirrors) >= MinimumMirrorCount && !slices.ContainsFunc(mirrors, mayDiffer) {
+		t.isContentDecided = true
+		t.markChanged()
+	}
 }
 
 // AwaitsVerification reports whether only a comparison of reachable mirrors is missing before IsVerified is true.
