@@ -219,6 +219,9 @@ Each section starts with the current design of its mechanism. The decisions that
 
 - [Concurrent overwrites gave ENOSPC on a cluster with free space](concurrent-overwrites-give-enospc.md)
 - [A dead writer's appends kept the space of a deleted file](dead-writer-pins-deleted-space.md)
+- [A snapshot took a file for closed while its writer waited](snapshot-misses-waiting-writer.md)
+- [An unfinished repair blocked the reads of a snapshot](stalled-repair-blocks-snapshot-read.md)
+- [After a snapshot, setting an mtime waited for a clone](snapshot-blocks-explicit-mtime.md)
 - [A write after a deletion got ENOSPC](early-enospc-after-deletion.md)
 - [A growing file outran its repair](growing-file-outruns-scrub.md)
 - [A compaction made a full store refuse writes early](index-size-during-compaction.md)

@@ -8,3 +8,8 @@
 - **Cost:** such a store reads the frame headers of its pinned segments in each round, and small holes fragment its disk. Without hole punching in the file system, the space returns only after the lease.
 - **Tests:** `ds/dead-writer-pins-deleted-space` failed 1 of 1 runs before, and passed 3 of 3 after. `TestUnconfirmedOverwritesPinOnlyTheirOwnBlocks`
   failed before too, and also checks the undo.
+
+## The script asserted a speed
+
+It required 180 saves within 30 s, and took 43 s on a loaded machine. Under such load the control took 30 s too, and no save took more than 0.7 s, so nothing waited.
+The script now limits each save to 30 s, and gives the dead host a lease of an hour. It fails without the holes, and also if a store without them delays the write instead of refusing it.
