@@ -22,6 +22,7 @@ func TestPromisesHoldUnderClientFaults(t *testing.T) {
 	report, err := checker.Run(t.Context(), checker.Config{
 		MDSAddresses: cluster.MDSAddresses(), Operator: cluster.Admin(), HasClientFaults: true, RecallTimeout: recallTimeout,
 		Prefix: "check", FaultyWorkerCount: 12, Seed: 1, Duration: *clientFaultDuration, Timeout: 2 * time.Minute, Progress: t.Output(),
+		ExpectedViolation: *expectedViolation,
 	})
 	require.NoError(t, err)
 	report.PrintSummary(t.Output())

@@ -44,11 +44,14 @@ func TestPromisesHoldOnHostsWithSeveralDisksUnderRootSquash(t *testing.T) {
 var (
 	hostSeed = flag.Uint64("host-seed", 3, "the seed of the test with shared failure domains")
 	duration = flag.Duration("duration", 20*time.Second, "the duration of the random faults")
+	// test/mutation sets expectedViolation.
+	expectedViolation = flag.String("expected-violation", "", "text that a violation must contain to fail the test")
 )
 
 func runChecker(t *testing.T, cluster *clustertest.Cluster, seed uint64) {
 	report, err := checker.Run(t.Context(), checker.Config{
 		Cluster: cluster.Cluster, LosesDisks: true, Prefix: "check", Seed: seed, Duration: *duration, Timeout: 2 * time.Minute, Progress: t.Output(),
+		ExpectedViolation: *expectedViolation,
 	})
 	require.NoError(t, err)
 	report.PrintSummary(t.Output())

@@ -17,6 +17,7 @@ func TestPromisesHoldInStagedRestart(t *testing.T) {
 	report, err := checker.Run(t.Context(), checker.Config{
 		Cluster: clustertest.Start(t, clustertest.Options{MDSMemberCount: 3}).Cluster,
 		Prefix:  "check", Seed: 1, Duration: time.Second, Timeout: 2 * time.Minute, Progress: t.Output(),
+		ExpectedViolation: *expectedViolation,
 	})
 	require.NoError(t, err)
 	report.PrintSummary(t.Output())

@@ -60,6 +60,9 @@ type Config struct {
 	// ClientLog, if not nil, receives the log of the clients.
 	ClientLog  io.Writer
 	WrapClient func(load.Client) load.Client
+	// ExpectedViolation is for a planted bug that breaks several promises in an unknown order.
+	// A violation whose text does not contain it is only logged, and the run continues.
+	ExpectedViolation string
 }
 
 // CheckParameters returns an error that names an invalid parameter. It ignores the cluster.
@@ -96,6 +99,13 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		progress.Printf("violation of %s in %s: %s", violation.Check, violation.Subject, violation.Description)
 		abort()
 	})
+	recorder.SelectViolation = func(violation model.Violation) bool {
+		isExpected := strings.Contains(violation.String(), config.ExpectedViolation)
+		if !isExpected {
+			progress.Printf("skip the unexpected violation %v", violation)
+		}
+		return isExpected
+	}
 	clients := load.New(load.Config{
 		CertificatePath: config.CertificatePath,
 		MDSAddresses:    config.MDSAddresses, Operator: config.Operator, Prefix: config.Prefix, ClientCount: config.ClientCount, Seed: config.Seed,

@@ -64,9 +64,6 @@ func (r *Report) PrintSummary(output io.Writer) {
 		fmt.Fprintln(output, "Violations: none")
 	}
 	for _, violation := range r.Violations {
-		fmt.Fprintf(output, "Violation:  %s in %s: %s\n", violation.Check, violation.Subject, violation.Description)
-		for _, line := range violation.History {
-			fmt.Fprintf(output, "    %s\n", line)
-		}
+		fmt.Fprintf(output, "Violation:  %v\n", violation)
 	}
 }

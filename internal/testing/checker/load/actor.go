@@ -207,9 +207,13 @@ func (a *actor) drawCrash() {
 }
 
 // scheduleCrash ends the client after delay. A step calls it at most once.
-func (a *actor) scheduleCrash(delay time.Duration) {
+func (a *actor) scheduleCrash(delay time.Duration) { a.scheduleCrashAfter(delay, func() {}) }
+
+// scheduleCrashAfter is scheduleCrash that also waits for the return of wait.
+func (a *actor) scheduleCrashAfter(delay time.Duration, wait func()) {
 	crashing, crashed := a.client, make(chan struct{})
 	a.crashed, a.crashTimer = crashed, time.AfterFunc(delay, func() {
+		wait()
 		crashing.Abort()
 		close(crashed)
 	})

@@ -15,6 +15,9 @@ import (
 // maxHeldBytes is what a connection accepts during a partition, like a socket's send buffer.
 const maxHeldBytes = 4 << 20
 
+// deliveryTimeout limits the wait for a request or a reply that a fault can prevent.
+const deliveryTimeout = 2 * time.Second
+
 // Partition describes how a client is cut off.
 type Partition struct {
 	// Addresses lists the unreachable servers.
@@ -29,6 +32,8 @@ type Partition struct {
 // network is the path from one client to the servers. It is safe for concurrent use.
 type network struct {
 	mdsAddresses []string
+	// holdingCount is the number of connections with held bytes.
+	holdingCount atomic.Int32
 
 	mutex     sync.Mutex
 	partition Partition
@@ -45,6 +50,13 @@ func (n *network) startPartition(partition Partition) (heal func()) {
 		defer n.mutex.Unlock()
 		n.partition = Partition{}
 		close(n.healed)
+	}
+}
+
+// waitUntilHeld waits for held bytes on connectionCount connections, for at most deliveryTimeout.
+func (n *network) waitUntilHeld(connectionCount int) {
+	for start := time.Now(); int(n.holdingCount.Load()) < connectionCount && time.Since(start) < deliveryTimeout; {
+		time.Sleep(deliveryTime)
 	}
 }
 
@@ -161,7 +173,9 @@ func (c *connection) Write(buffer []byte) (int, error) {
 }
 
 func (c *connection) deliverHeldBytes(healed <-chan struct{}) {
+	c.network.holdingCount.Add(1)
 	<-healed
+	c.network.holdingCount.Add(-1)
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	err := c.SetWriteDeadline(time.Time{})
@@ -174,9 +188,17 @@ func (c *connection) deliverHeldBytes(healed <-chan struct{}) {
 	if err != nil {
 		c.Close()
 	} else if c.lifetime.Err() != nil {
-		// A server may drop the requests of a connection whose end it has already seen.
-		time.AfterFunc(deliveryTime, func() { c.Close() })
+		go c.closeAfterReply()
 	}
+}
+
+// closeAfterReply delays Close, because a server may drop the requests of a connection whose end it has already seen.
+func (c *connection) closeAfterReply() {
+	if c.SetReadDeadline(time.Now().Add(deliveryTimeout)) == nil {
+		_, _ = c.Conn.Read(make([]byte, 1)) // An error also ends the wait.
+	}
+	time.Sleep(deliveryTime)
+	c.Close()
 }
 
 func (c *connection) Close() error {

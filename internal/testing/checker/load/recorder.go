@@ -44,6 +44,9 @@ type Totals struct {
 
 // Recorder accumulates Totals in constant memory. It is safe for concurrent use.
 type Recorder struct {
+	// SelectViolation, if not nil, decides whether a violation is recorded. It is set before the first use.
+	SelectViolation func(model.Violation) bool
+
 	onViolation func(model.Violation)
 
 	mutex     sync.Mutex
@@ -62,6 +65,9 @@ func NewRecorder(onViolation func(model.Violation)) *Recorder {
 func (r *Recorder) AddViolations(subject string, violations ...model.Violation) {
 	for _, violation := range violations {
 		violation.Subject = subject
+		if r.SelectViolation != nil && !r.SelectViolation(violation) {
+			continue
+		}
 		r.updateTotals(func(totals *Totals) {
 			totals.ViolationCountsByCheck[violation.Check]++
 			totals.WrongByteCount += violation.WrongByteCount

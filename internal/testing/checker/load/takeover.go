@@ -28,8 +28,9 @@ func (e *testCase) crashWithDelayedWrite(ctx context.Context, tracked *trackedFi
 		if err := s.writeAndSync(ctx, size); err != nil {
 			return err
 		}
-		deliverWrites = s.network.startPartition(Partition{Addresses: s.trace.getState().mirrorAddresses[reachedCount:]})
-		s.scheduleCrash(deliveryTime)
+		addresses := s.trace.getState().mirrorAddresses[reachedCount:]
+		deliverWrites = s.network.startPartition(Partition{Addresses: addresses})
+		s.scheduleCrashAfter(deliveryTime, func() { s.network.waitUntilHeld(len(addresses)) })
 		return s.writeAndSync(ctx, size)
 	})
 	return deliverWrites

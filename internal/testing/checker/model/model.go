@@ -5,6 +5,7 @@ package model
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -65,6 +66,11 @@ type Violation struct {
 	// History lists the operations that contradict each other.
 	History        []string `json:"history,omitempty"`
 	WrongByteCount int64    `json:"wrong_byte_count,omitempty"`
+}
+
+// String returns the description of v, and a line for each entry of its History.
+func (v Violation) String() string {
+	return strings.Join(append([]string{fmt.Sprintf("%s in %s: %s", v.Check, v.Subject, v.Description)}, v.History...), "\n    ")
 }
 
 // NewViolation returns a Violation with a formatted description.
