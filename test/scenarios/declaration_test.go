@@ -32,6 +32,7 @@ func TestPausedMemberForwardsOnlyCurrentDeclaration(t *testing.T) {
 			if len(acceptors) > 1 {
 				t.Skipf("the command has timed out and was repeated, so the members %v have accepted it, and two cannot be paused", acceptors)
 			}
+			require.NotEmpty(t, acceptors, "no member has logged the declaration")
 			acceptor := acceptors[0]
 			c.applyToNodes(c.PauseNode, acceptor)
 			c.applyToNodes(c.StartNode, servers...)

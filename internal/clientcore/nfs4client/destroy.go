@@ -1,29 +1,74 @@
 package nfs4client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
-// Destroy releases the lease at the server if it is reachable within a second.
-// Otherwise the lease expires. Only Close may follow.
+const (
+	// destroyTimeout limits the wait for a server that is connected, but slow or recovering.
+	destroyTimeout = 10 * time.Second
+	// disconnectedTickCount is the number of consecutive silenceTicks without a connection that end Destroy.
+	disconnectedTickCount = 10
+)
+
+var errUnreachable = errors.New("the metadata server is unreachable")
+
+// Destroy releases the lease at the server, unless that takes over destroyTimeout or the server is
+// unreachable for a second. The lease then expires. Only Close may follow.
 func (s *Session) Destroy(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	table, err := s.awaitTable(ctx)
-	s.isEnding.Store(true)
-	if err == nil {
-		err = s.destroyClient(ctx, table.sessionID, table.clientID)
+	ctx, cancelTimeout := context.WithTimeout(ctx, destroyTimeout)
+	defer cancelTimeout()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go s.cancelWhenDisconnected(ctx, cancel)
+	for {
+		table, err := s.awaitTable(ctx)
+		if err == nil {
+			err = s.endSession(ctx, table)
+		}
+		if !isSessionLost(nfs4.ToStatus(err)) {
+			if err != nil {
+				s.config.Logger.Info("leaving the lease to expire", "error", cmp.Or(context.Cause(ctx), err))
+			}
+			return
+		}
+		table.markLost() // A restarted server still has the client's record.
 	}
+}
+
+func (s *Session) cancelWhenDisconnected(ctx context.Context, cancel context.CancelCauseFunc) {
+	for tickCount := 0; contexttime.Sleep(ctx, silenceTick); {
+		if s.connector.findConnection() != nil {
+			tickCount = 0
+		} else if tickCount++; tickCount >= disconnectedTickCount {
+			cancel(errUnreachable)
+		}
+	}
+}
+
+// endSession sets hasEnded, unless the server has lost the session of table.
+func (s *Session) endSession(ctx context.Context, table *slotTable) error {
+	s.endMutex.Lock()
+	defer s.endMutex.Unlock()
+	err := s.destroyClient(ctx, table.sessionID, table.clientID)
 	if errors.Is(err, nfs4.ErrClientIDBusy) {
 		err = s.discardState(ctx)
 	}
-	if err != nil {
-		s.config.Logger.Info("leaving the lease to expire", "error", err)
-	}
+	s.hasEnded = !isSessionLost(nfs4.ToStatus(err))
+	return err
+}
+
+// isEnded waits for a running endSession, whose requests also make the session seem lost.
+func (s *Session) isEnded() bool {
+	s.endMutex.Lock()
+	defer s.endMutex.Unlock()
+	return s.hasEnded
 }
 
 func (s *Session) destroyClient(ctx context.Context, sessionID nfs4.SessionID, clientID nfs4.ClientID) error {

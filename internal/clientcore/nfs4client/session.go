@@ -87,7 +87,10 @@ type Session struct {
 	// renewedWallTime is the same moment in Unix nanoseconds. The monotonic clock stops while the host is suspended.
 	renewedWallTime atomic.Int64
 	leasePeriod     atomic.Int64
-	isEnding        atomic.Bool
+
+	// endMutex guards hasEnded.
+	endMutex sync.Mutex
+	hasEnded bool
 
 	// current is nil during recovery.
 	current atomic.Pointer[slotTable]
@@ -239,7 +242,7 @@ func (s *Session) maintain(ctx context.Context) {
 
 		s.keepAlive(ctx, table)
 		s.current.Store(nil)
-		if ctx.Err() != nil || s.isEnding.Load() {
+		if ctx.Err() != nil || s.isEnded() {
 			return
 		}
 		s.config.Logger.Info("recovering the session")
