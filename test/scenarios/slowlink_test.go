@@ -100,6 +100,20 @@ func TestWriterSurvivesLateRequestAfterRestart(t *testing.T) {
 	requireLateGrant(t, host, writer, other)
 }
 
+// The commit covers only the writes that had finished at the restart.
+func TestWriterSurvivesLateRequestAfterPartialCommit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, RecallTimeout: 3 * time.Second})
+	host := c.NewScriptedClient("writer")
+	writer := host.CreateFile("file", []byte("saved"))
+	c.RestartMDS()
+	host.Connect()
+	writer.DeclareUnsavedWrites()
+	host.CompleteReclaim()
+	require.NoError(t, writer.TryCommitLayout(c.newContext(), 5))
+	requireLateGrant(t, host, writer, c.NewScriptedClient("other").OpenFile("file"))
+}
+
 // The writer is between two grants at the restart, so nothing keeps its file in the memory of the MDS after its reclaim.
 func TestWriterBetweenGrantsSurvivesLateRequestAfterRestart(t *testing.T) {
 	t.Parallel()

@@ -114,6 +114,8 @@ type layoutState struct {
 	// isReleasing lasts from beginRelease until the writes have drained, the
 	// written ones are committed, errors are reported and the layout is returned.
 	isReleasing bool
+	// hasUnsavedStatement means that a reclaim has stated unsaved writes, and that no write layout has been reclaimed or granted since.
+	hasUnsavedStatement bool
 	// Until unavailableUntil, reads go through the metadata server, which has refused a layout.
 	unavailableUntil time.Time
 	fetches          [2]layoutFetch
@@ -173,7 +175,7 @@ func (s *fileState) acceptLayout(args *nfs4.LayoutGetArgs, result *nfs4.LayoutGe
 		s.beginGrant(granted.epochs)
 		// An older read layout may list a mirror that this one does not write.
 		s.dropReadLayout()
-		l.write = granted
+		l.write, l.hasUnsavedStatement = granted, false
 		granted.isSizeKnown = isSizeKnown || granted.fileSize == s.version.size
 		granted.isVersionKnown = isSizeKnown
 		s.applySizeLimit(granted, args.Length)

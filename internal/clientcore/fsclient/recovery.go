@@ -125,6 +125,7 @@ func collectOpenReclaims(s *fileState, tasks *taskList) {
 		task := &openTask{file: file, claim: nfs4.ClaimPrevious}
 		if file == s.findOpen(nfs4.ShareAccessWrite) {
 			task.layout, task.hasUnsavedWrites = reclaim, s.writes.log.GetRecordCount() > 0
+			s.layouts.hasUnsavedStatement = s.layouts.hasUnsavedStatement || task.hasUnsavedWrites
 		}
 		tasks.add(file.credential, task)
 	}
@@ -167,6 +168,8 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 	defer s.advanceAndUnlock()
 	if t.layout != nil && !t.layout.result.IsValid {
 		s.releaseAfterRestart()
+	} else if t.layout != nil {
+		s.layouts.hasUnsavedStatement = false
 	}
 	switch {
 	case results.Status == nfs4.ErrStale:

@@ -49,7 +49,8 @@ func (s *fileState) startUpdate() {
 		return
 	}
 	_, isAnnouncementDue := s.writes.log.GetAnnouncement()
-	if !isAnnouncementDue && !s.isReportDue() && !s.writes.log.IsCommitDue() && !s.isReturnDue() && !slices.ContainsFunc(s.opens, s.isCloseDue) {
+	if !isAnnouncementDue && !s.isReportDue() && !s.writes.log.IsCommitDue() && !s.isReturnDue() && !s.isWithdrawalDue() &&
+		!slices.ContainsFunc(s.opens, s.isCloseDue) {
 		return
 	}
 	s.submitUpdate()
@@ -79,6 +80,13 @@ func (s *fileState) isReportDue() bool {
 
 func (s *fileState) isReturnDue() bool {
 	return s.layouts.isReleasing && s.layouts.hasStateID && s.writes.log.IsDrained()
+}
+
+// isWithdrawalDue reports whether the server may still keep the next grant for writes that no longer need it.
+func (s *fileState) isWithdrawalDue() bool {
+	l := &s.layouts
+	return l.hasUnsavedStatement && l.write == nil && !l.isReleasing && len(s.reports) == 0 && s.writes.log.GetRecordCount() == 0 &&
+		slices.ContainsFunc(s.opens, func(file *File) bool { return file.isWritable() && !file.isClosing && !file.isStateLost })
 }
 
 // isReadyToClose reports whether a commit is all that file's close still waits for.
@@ -167,6 +175,8 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 			args.FlexFiles.AddUndeliveredWrites(args.StateID, s.writes.log.CountUnfinishedBytes())
 		}
 		compound.Add(args, &nfs4.LayoutReturnResult{})
+	} else if s.isWithdrawalDue() {
+		compound.Add(s.newLayoutReturnArgs(nfs4.AnonymousStateID), &nfs4.LayoutReturnResult{})
 	}
 	if u.committed.Count > 0 {
 		// With this version, a reply from before the commit cannot lower the size.
@@ -300,6 +310,10 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 
 func (u *fileUpdate) applyReturn(stateID nfs4.StateID, status nfs4.Status) {
 	l := &u.state.layouts
+	if stateID == nfs4.AnonymousStateID {
+		l.hasUnsavedStatement = l.hasUnsavedStatement && nfs4client.IsTemporary(status)
+		return
+	}
 	if status == nfs4.ErrOldStateID && l.hasStateID && l.stateID == stateID {
 		// The server has made a grant that this release discards. The next return includes it.
 		stateID.Sequence++

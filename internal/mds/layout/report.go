@@ -44,6 +44,9 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 		case isInGrace:
 			return nfs4.ErrGrace
 		case isAnonymous || args.Reclaim:
+			if isAnonymous && len(deviceErrors) == 0 {
+				entry.File.WithdrawUnsavedWrites(client)
+			}
 			return nfs4.ErrNoGrace
 		}
 		layout := findLayout(entry, client, args.StateID)

@@ -30,7 +30,7 @@ type grantQueue struct {
 	hasRefusedWriter bool
 	reservation      reservation
 
-	// unsavedReclaimer has stated in its reclaim that it has unsaved writes, and has had no commit or grant since.
+	// unsavedReclaimer has stated in its reclaim that it has unsaved writes, and has not withdrawn that, committed under a layout or had a grant since.
 	unsavedReclaimer clientstate.Key
 	// activityExtension is what extendByActivity has added since the latest grant.
 	activityExtension time.Duration

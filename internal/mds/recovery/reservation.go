@@ -43,7 +43,11 @@ func (q *grantQueue) ReturnUnfinished(client clientstate.Key) {
 
 // RecordCommit records that the holder has saved data up to the offset end, so it may reserve further grants.
 func (q *grantQueue) RecordCommit(end uint64) {
-	q.reservation, q.damagedWrites, q.unsavedReclaimer = reservation{}, damagedWrites{}, 0
+	q.reservation, q.damagedWrites = reservation{}, damagedWrites{}
+	// Without a layout, the holder needs a grant for any writes that this commit does not cover.
+	if q.holder.hasLayout() {
+		q.unsavedReclaimer = 0
+	}
 	// A revoked holder's commit can arrive between its fence and the choice of the source.
 	q.round.recordedSize = max(q.round.recordedSize, end)
 	if q.hasPendingAppend() && end > q.PendingAppend.Offset {
@@ -184,6 +188,16 @@ func (q *grantQueue) RecordUnsavedWrites(client clientstate.Key) {
 	// A file without an intent does not stay in memory, so this statement must be in its record.
 	if q.InterruptedWriter == client {
 		q.setWriterExpectedBack(true)
+	}
+}
+
+// WithdrawUnsavedWrites undoes RecordUnsavedWrites for a client that has saved its writes without another grant.
+func (q *grantQueue) WithdrawUnsavedWrites(client clientstate.Key) {
+	if q.unsavedReclaimer == client {
+		q.unsavedReclaimer = 0
+	}
+	if q.InterruptedWriter == client {
+		q.setWriterExpectedBack(false)
 	}
 }
 
