@@ -180,6 +180,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A delayed request to the operator API ran after its call had ended](delayed-operator-request.md)
 - [A wrong wall clock emptied the trash and reordered deletions](wall-clock-steps.md)
 - [A slow or cut-off writer lost unsaved writes that conflicted with nothing](slow-writer-after-restart.md)
+- [A writer that had saved everything blocked its file after a restart](saved-writer-blocks-file.md)
+- [`Close` left the client's record at the MDS](close-leaves-client-record.md)
 - [One error stopped a background task for the whole term](background-task-stops-at-error.md)
 - [Many locks outlasted grace, and many waiters stopped all grants](many-locks-and-waiters.md)
 - [Reads of a file with many links stalled a cluster with an audited tree](audit-search-of-many-links.md)
@@ -874,6 +876,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [The simulation gave sequence witnesses to a run that has none](simulated-flush-without-witnesses.md)
 - [Review against the specifications](specification-review.md)
 - [Two mutants failed with other symptoms than their own](starved-mutants-fail-differently.md)
+- [The checker's mutants escaped at random](mutants-escaped-at-random.md)
 - [Reviews of fault tests that changed after a failure](test-change-reviews.md)
 - [Bounding the load of the tests](test-load.md)
 - [A stopped local cluster lost its ports](stopped-cluster-loses-ports.md)

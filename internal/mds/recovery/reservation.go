@@ -198,6 +198,9 @@ func (q *grantQueue) WithdrawUnsavedWrites(client clientstate.Key) {
 	}
 	if q.InterruptedWriter == client {
 		q.setWriterExpectedBack(false)
+		if deadline := q.environment.Now().Add(q.getReservationTimeout()); deadline.Before(q.reservation.deadline) {
+			q.reservation.deadline = deadline
+		}
 	}
 }
 
