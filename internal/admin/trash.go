@@ -91,9 +91,9 @@ type DirectoryEntry struct {
 type Restoration struct {
 	TrashKey
 	Target []byte `json:"target"`
-	// KeepsParentTime leaves the mtime of Target's directory. ModifyTime, unless it is 0, is that of a restored directory.
-	KeepsParentTime bool  `json:"keeps_parent_time,omitempty"`
-	ModifyTime      int64 `json:"modify_time,omitempty"`
+	// KeepsParentTime leaves the mtime of Target's directory. ModifyTime, unless it is nil, is that of a restored directory.
+	KeepsParentTime bool   `json:"keeps_parent_time,omitempty"`
+	ModifyTime      *int64 `json:"modify_time,omitempty"`
 	// ParentCount is the number of directories above Target that are created if they are missing.
 	// Each gets the owner and the mode of its counterpart above Path.
 	ParentCount int `json:"parent_count,omitempty"`

@@ -22,7 +22,7 @@ func TestTrashRestoresTreeAfterRecursiveRemovalAndFailover(t *testing.T) {
 	runScript(0, `mkdir -p project/run/empty project/run.old; cd project
 		seq 100000 >run/reads; ln run/reads second; ln -s run/reads link; mkfifo fifo; : >"$(printf 'a\nb\377')"; echo old >run.old/log
 		if [ "$(id -u)" = 0 ]; then chown -Rh 1001:1002 run link; fi
-		chmod 2750 run; chmod 4711 second; find . -exec touch -h -d '2020-01-02 03:04:05.678' {} +`)
+		chmod 2750 run; chmod 4711 second; find . -exec touch -h -d '2020-01-02 03:04:05.678' {} +; touch -d @0 run.old`)
 	require.NoError(t, unix.Setxattr(c.getPath(0, "project/run"), "user.sample", []byte("NA12878"), 0))
 	runCommand("quota", "set", "/project", "--bytes", "1GiB")
 	runCommand("trash", "enable", "--retention", "14d", "/project")

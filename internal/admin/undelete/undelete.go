@@ -297,7 +297,9 @@ func (r *restorer) restoreEntry(ctx context.Context, entry admin.TrashEntry) err
 		restoration.ParentCount = strings.Count(deletedPath, "/") - strings.Count(strings.TrimSuffix(r.Path, "/"), "/")
 	}
 	if entry.IsDirectory {
-		restoration.ModifyTime = r.firstChildByPath[deletedPath].ParentModifyTime
+		if child, hasChild := r.firstChildByPath[deletedPath]; hasChild {
+			restoration.ModifyTime = &child.ParentModifyTime
+		}
 		return r.restoreDirectory(ctx, restoration)
 	}
 	restoration.IsSingleFile = deletedPath == r.Path

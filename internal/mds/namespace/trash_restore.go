@@ -17,8 +17,8 @@ type TrashRestoration struct {
 	RequiresSameOwner bool
 	// KeepsParentTime leaves the mtime of the target directory, which has just been restored itself.
 	KeepsParentTime bool
-	// ModifyTime, unless it is 0, replaces the mtime of a directory, which the removal of its contents had changed.
-	ModifyTime int64
+	// ModifyTime, unless it is nil, replaces the mtime of a directory, which the removal of its contents had changed.
+	ModifyTime *int64
 	// LinkedFile, unless it is 0, is the restored copy of the entry's symbolic link or special file, which had several names.
 	LinkedFile object.FileID
 	// IsSingleFile means that the restore has selected no file beside this one. The tombstone records it.
@@ -100,7 +100,9 @@ func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID, linkedID object.Fil
 		return err
 	case file == nil:
 		file = t.recreateInode(entry, newID, target.directory)
-		file.ModifyTime = cmp.Or(restoration.ModifyTime, file.ModifyTime)
+		if restoration.ModifyTime != nil {
+			file.ModifyTime = *restoration.ModifyTime
+		}
 	case file.LinkCount == 0:
 		t.batch.Delete(makeFileKey(orphanTable, file.ID))
 		t.assignQuota(file, target.directory.quota.id)
