@@ -19,6 +19,17 @@ An [earlier check](fault-check-of-witnesses-and-undo.md) had two such files, and
 [`restore-loses-file-replaced-by-cp`](restore-ignores-clones.md). Whether they were those cases cannot be told. 90 random histories with 180 restores, each after the loss
 of a data disk, then lost no file. 60 of them ran before the fix of the fourth row, so they do not reach it.
 
+A later load did reproduce the symptom. It has 24 files on four servers, with appends, overwrites, truncates and `cp` through kills, dead servers and drains. The backup is at a random step, and
+one server is lost with the metadata once the cluster is healthy. Three seeds that had failed were repeated with each server as the lost one.
+
+| Build | Histories with a file that was `lost` or `unavailable` |
+|---|---|
+| The fourth release | 3 of 32 seeds, and 4 of the 12 repetitions |
+| With both fixes | 0 of 58 seeds, in which every content was right too, and 0 of 24 repetitions |
+| Without `isLaterCopy` in `provesCompleteness`, which is both fixes | 3 of 12 repetitions, two of them `lost` |
+
+Each of those files had been shortened or replaced, in a history with a drain or a repair. So that condition causes the symptom under the check's kind of load, and no other cause appeared.
+
 ## Tried and undone
 
 A skipped mirror first kept its pending truncate, which the MDS applied at the adoption if the object was unchanged. That passed the script. But a user can truncate a file whose
