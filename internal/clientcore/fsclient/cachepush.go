@@ -145,7 +145,10 @@ func (s *fileState) awaitPushes(ctx context.Context) error {
 }
 
 // SaveWrites is SyncContext without its wait for pending pushes. It is for a caller for which another host's push can wait.
-func (f *File) SaveWrites(ctx context.Context) error { return f.wrapError("sync", f.saveWrites(ctx)) }
+func (f *File) SaveWrites(ctx context.Context) error {
+	f.state.releaseTail() // The rest of that append can be waiting for the caller too.
+	return f.wrapError("sync", f.saveWrites(ctx))
+}
 
 // ApplyPush makes GetKnownSize and GetRemoteChange at least as new as pushed. Only an unknown version needs a request.
 func (f *File) ApplyPush(ctx context.Context, pushed coherence.FileVersion) error {

@@ -18,6 +18,9 @@ func (f *File) SetRecallDeferral(isDeferred bool) {
 	f.state.mutex.Lock()
 	defer f.state.advanceAndUnlock()
 	f.state.writes.recallDeferral = recallDeferral{isRequested: isDeferred}
+	if !isDeferred {
+		f.state.writes.log.ReleaseTail()
+	}
 }
 
 // deferRecallsForUpdate keeps the write grant between the read and the write of UpdateRange. The mutex must not be held.

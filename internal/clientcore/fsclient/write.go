@@ -39,7 +39,7 @@ type writeState struct {
 	updateDeferral updateDeferral
 	// attributeChangeCount counts this client's changes of attributes in progress, for which writes wait.
 	attributeChangeCount int
-	saveTimer            *time.Timer
+	saveTimer, tailTimer *time.Timer
 	isSaveScheduled      bool
 	// overwriteCount counts the overwrites under nfs4.FlexFilesWriteThrough, and publishedCount those that PublishOverwrites has handled.
 	overwriteCount, publishedCount atomic.Uint64
@@ -63,6 +63,8 @@ type writeMode struct {
 	remoteChange *uint64
 	// grant, unless it is nil, gives ErrChanged under any other read-write layout.
 	grant *layout
+	// totalLength, unless it is 0, is that of an append whose rest follows in another call.
+	totalLength int
 }
 
 // write retains data for saving, and returns the offset after the last byte written.
@@ -97,7 +99,7 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 		appendPieceSize = writeback.MaxRecordSize
 	}
 	for {
-		if err := s.awaitMemory(ctx, len(data)-count); err != nil {
+		if err := s.awaitMemory(ctx, max(len(data)-count, mode.totalLength)); err != nil {
 			return offset, count, err
 		}
 		if err := f.awaitWriteGrant(ctx, isAppend || mode.requiresEnd); err != nil {
@@ -116,7 +118,7 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 		if offset+uint64(len(remaining)) > object.MaxLength {
 			return offset, count, syscall.EFBIG
 		}
-		if size := offset + uint64(len(remaining)); size > s.layouts.write.sizeLimit {
+		if size := offset + uint64(max(len(remaining), mode.totalLength)); size > s.layouts.write.sizeLimit {
 			if err := f.awaitSizeLimit(ctx, size); err != nil {
 				return offset, count, err
 			}
@@ -133,7 +135,11 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 			s.writes.overwriteCount.Add(1)
 		}
 		var retainedCount int
-		if writeTime := time.Now().UnixNano(); isAppend {
+		if writeTime := time.Now().UnixNano(); mode.totalLength > 0 {
+			retainedCount = len(remaining)
+			s.writes.log.AppendFirstPart(offset, remaining, mode.totalLength, writeTime)
+			s.scheduleTailRelease()
+		} else if isAppend {
 			retainedCount = min(len(remaining), appendPieceSize)
 			s.writes.log.Append(offset, remaining[:retainedCount], writeTime)
 		} else {
@@ -175,7 +181,8 @@ func (s *fileState) awaitMemory(ctx context.Context, byteCount int) error {
 	hasRoom := func() bool {
 		return log.GetMemorySize() <= min(maxUnsavedBytesPerFile, budget.LimitBytes/2) && log.GetRecordCount() < maxUnsavedRecordsPerFile
 	}
-	for {
+	// The first part of an append has waited for the memory of its rest, and delays the saves that would free more.
+	for !log.IsTailHeld() {
 		if !hasRoom() {
 			// Half of the log keeps the pipeline full while the other half is committed.
 			log.RequestSave(log.GetRemoved() + writeback.Sequence(log.GetRecordCount()+1)/2)
@@ -196,6 +203,7 @@ func (s *fileState) awaitMemory(ctx context.Context, byteCount int) error {
 			return err
 		}
 	}
+	return nil
 }
 
 func (c *Client) awaitBudget(ctx context.Context, available <-chan struct{}, isFirstWaiter bool) error {

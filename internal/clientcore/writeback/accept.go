@@ -41,13 +41,33 @@ func (s *State) Append(fileSize uint64, data []byte, writeTime int64) uint64 {
 	for index := 0; index < len(data); index += recordSize {
 		piece := data[index:min(index+recordSize, len(data))]
 		offset := start + uint64(index)
-		tail := s.findOpenTail(true)
-		if tail == nil || tail.getEnd() != offset || len(tail.data)+len(piece) > recordSize {
-			tail = s.addRecord(record{offset: offset, isAppend: true, continuesAppend: index > 0}, len(piece))
-		}
-		s.copyInto(tail, offset, piece, writeTime)
+		s.copyInto(s.prepareAppendRecord(offset, len(piece), index > 0), offset, piece, writeTime)
 	}
 	return start
+}
+
+// AppendFirstPart is Append for the start of an append of totalLength bytes, which must not exceed the record size. Its record has
+// room for the rest, and is not sent before the next Append, Write or ReleaseTail, unless the grant stops accepting writes.
+func (s *State) AppendFirstPart(fileSize uint64, data []byte, totalLength int, writeTime int64) uint64 {
+	s.assertCanAccept()
+	start := max(fileSize, s.end)
+	s.copyInto(s.prepareAppendRecord(start, totalLength, false), start, data, writeTime)
+	s.isTailHeld = true
+	return start
+}
+
+// IsTailHeld reports whether the newest record waits for the rest of an AppendFirstPart.
+func (s *State) IsTailHeld() bool { return s.isTailHeld && s.phase == phaseActive }
+
+// ReleaseTail ends that wait.
+func (s *State) ReleaseTail() { s.isTailHeld = false }
+
+// prepareAppendRecord returns a record that ends at offset, and can take length bytes.
+func (s *State) prepareAppendRecord(offset uint64, length int, continuesAppend bool) *record {
+	if tail := s.findOpenTail(true); tail != nil && tail.getEnd() == offset && len(tail.data)+length <= s.getRecordSize() {
+		return tail
+	}
+	return s.addRecord(record{offset: offset, isAppend: true, continuesAppend: continuesAppend}, length)
 }
 
 func (s *State) assertCanAccept() {
@@ -92,6 +112,7 @@ func (s *State) copyInto(target *record, offset uint64, data []byte, writeTime i
 	target.data = target.data[:length]
 	copy(target.data[index:], data)
 	target.writeTime = writeTime
+	s.ReleaseTail()
 	s.end = max(s.end, target.getEnd())
 	target.growsFile = target.growsFile || target.getEnd() > s.fileSize
 	s.fileSize = max(s.fileSize, s.end)

@@ -164,6 +164,7 @@ func (s *State) EndGrant() {
 	// The server may remove an incomplete append before the next grant.
 	s.writtenCount = s.countFinalRecords()
 	s.announced = 0
+	s.ReleaseTail()
 	for index := s.writtenCount; index < s.startedCount; index++ {
 		s.records[index].isWritten = false
 	}

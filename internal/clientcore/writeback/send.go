@@ -36,6 +36,8 @@ func (s *State) hasStartable() bool {
 	}
 	tail := &s.records[s.startedCount]
 	switch {
+	case s.IsTailHeld():
+		return false
 	case s.GetLast() <= s.flushThrough:
 		return true
 	case tail.isAppend:

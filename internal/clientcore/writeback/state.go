@@ -69,6 +69,8 @@ type State struct {
 
 	// Records through flushThrough are sent without waiting for more data.
 	flushThrough Sequence
+	// isTailHeld is set by AppendFirstPart.
+	isTailHeld bool
 	// Records through saveThrough have a waiter. The next commit waits for the
 	// records through commitTarget, which later waiters do not postpone.
 	saveThrough, commitTarget Sequence
