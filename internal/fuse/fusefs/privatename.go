@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
@@ -60,6 +62,8 @@ func (fs *fileSystem) findOtherPath(path string) string {
 		}
 		if found, isFound := mountpoint.FindDevice(fs.device, threadIDs); isFound {
 			fs.childMountPoint.Store(&found)
+		} else if err := fs.useDetachedMount(); err != nil {
+			fs.logger.Debug("no path leads to the mount", "error", err)
 		}
 	}
 	return fs.getPrivateDirectory() + name
@@ -75,6 +79,24 @@ func (fs *fileSystem) cachePrivateDirectory(ctx context.Context) {
 	defer cancel()
 	// After a failure, the next child looks it up.
 	_ = runUntilDone(ctx, func() error { return fs.pathCalls.RunCall(ctx, pathcall.LookUp, fs.getPrivateDirectory()) })
+}
+
+// hasPathCapabilities reports whether the process can use a detachedMount, and search any directory.
+var hasPathCapabilities = sync.OnceValue(func() bool {
+	const required = 1<<unix.CAP_SYS_ADMIN | 1<<unix.CAP_DAC_OVERRIDE
+	var sets [2]unix.CapUserData
+	return unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]) == nil && sets[0].Effective&required == required
+})
+
+// lacksPath reports whether no child can reach the private directory.
+func (fs *fileSystem) lacksPath(ctx context.Context) bool {
+	if hasPathCapabilities() {
+		return false
+	}
+	err := runUntilDone(ctx, func() error {
+		return fs.pathCalls.RunCall(context.Background(), pathcall.LookUp, fs.getPrivateDirectory())
+	})
+	return err != nil && ctx.Err() == nil
 }
 
 func (fs *fileSystem) getPrivatePath(n *node) string {

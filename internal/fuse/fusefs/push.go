@@ -282,8 +282,12 @@ func (fs *fileSystem) catchUpKernel(n *node) {
 // the kernel drop all pages, even one that a direct read has pinned. publishChange drops the truncated ones, and a short fill then lowers the size.
 func (fs *fileSystem) publishTruncate(ctx context.Context, n *node) error {
 	if n.mayOnlyBeMapped() {
-		n.hasSkippedTruncate.Store(n.mayHaveExcessSize())
-		return nil
+		hasExcessSize := n.mayHaveExcessSize()
+		n.hasSkippedTruncate.Store(hasExcessSize)
+		// Without a child, that call would void its own reply when it tries one.
+		if !hasExcessSize || !fs.lacksPath(ctx) {
+			return nil
+		}
 	}
 	defer n.hasSkippedTruncate.Store(false)
 	return fs.lowerKernelSize(ctx, n)
@@ -296,7 +300,7 @@ func (n *node) mayOnlyBeMapped() bool {
 
 // publishChange is revalidate, but beside a writable mapping it drops only the changed pages.
 func (fs *fileSystem) publishChange(ctx context.Context, n *node, changed byteRange) error {
-	if !n.mayHaveDirtyPages() {
+	if !n.mayHaveDirtyPages() || n.hasUnloweredSize.Load() {
 		return fs.revalidate(ctx, n)
 	}
 	// The raise deals with the appended bytes, and a later fill reads the new data.
