@@ -34,11 +34,13 @@ type pageBaselines struct {
 
 type pageBaseline struct {
 	digest uint64
-	// remoteChange is a result of File.GetRemoteChange that precedes the page's fill.
-	remoteChange uint64
+	fillCounters
 	// element belongs to pageBaselines.copies. It is nil for a page of zeros, and after the eviction of the copy.
 	element *list.Element
 }
+
+// fillCounters holds results of File.GetRemoteChange and of leaseGuard.CountRevocations that precede a page's fill.
+type fillCounters struct{ remoteChange, revocationCount uint64 }
 
 // pageCopy omits the final zeros of the page.
 type pageCopy struct {
@@ -70,13 +72,13 @@ func (b *pageBaselines) removeCopy(totalBytes *atomic.Int64, element *list.Eleme
 }
 
 // setBaseline requires the mutex.
-func (b *pageBaselines) setBaseline(totalBytes *atomic.Int64, offset uint64, page []byte, remoteChange uint64) {
+func (b *pageBaselines) setBaseline(totalBytes *atomic.Int64, offset uint64, page []byte, counters fillCounters) {
 	if b.baselineByOffset == nil {
 		b.baselineByOffset = make(map[uint64]pageBaseline)
 	}
 	b.removeCopy(totalBytes, b.baselineByOffset[offset].element)
 	page = trimZeros(page)
-	baseline := pageBaseline{digest: computeDigest(page), remoteChange: remoteChange}
+	baseline := pageBaseline{digest: computeDigest(page), fillCounters: counters}
 	if len(page) > 0 {
 		baseline.element = b.copies.PushBack(&pageCopy{offset, bytes.Clone(page)})
 		b.copiedBytes += int64(len(page))
@@ -100,7 +102,7 @@ func (fs *fileSystem) removeBaselines(n *node, pages byteRange) {
 }
 
 // recordFill precedes the reply to a fill of pages, whose content ends early at the end of the file.
-func (fs *fileSystem) recordFill(n *node, pages byteRange, content []byte, remoteChange uint64) {
+func (fs *fileSystem) recordFill(n *node, pages byteRange, content []byte, counters fillCounters) {
 	b := &n.baselines
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -109,7 +111,7 @@ func (fs *fileSystem) recordFill(n *node, pages byteRange, content []byte, remot
 		return
 	}
 	for offset := pages.start; offset < pages.end; offset += pageSize {
-		b.setBaseline(&fs.baselineBytes, offset, slicePage(content, pages.start, offset), remoteChange)
+		b.setBaseline(&fs.baselineBytes, offset, slicePage(content, pages.start, offset), counters)
 	}
 }
 
@@ -119,7 +121,7 @@ func (fs *fileSystem) recordWriteBack(n *node, start uint64, content []byte) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for offset := start; offset < start+uint64(len(content)); offset += pageSize {
-		b.setBaseline(&fs.baselineBytes, offset, slicePage(content, start, offset), b.baselineByOffset[offset].remoteChange)
+		b.setBaseline(&fs.baselineBytes, offset, slicePage(content, start, offset), b.baselineByOffset[offset].fillCounters)
 	}
 }
 
@@ -140,7 +142,7 @@ func (fs *fileSystem) restoreCopies(ctx context.Context, n *node, offsets ...uin
 		b.mutex.Lock()
 		// A copy that still exists becomes the newest one.
 		if current := b.baselineByOffset[page.start]; current.digest == computeDigest(content) {
-			b.setBaseline(&fs.baselineBytes, page.start, content, current.remoteChange)
+			b.setBaseline(&fs.baselineBytes, page.start, content, current.fillCounters)
 		}
 		b.mutex.Unlock()
 	}

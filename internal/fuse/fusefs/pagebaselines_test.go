@@ -14,7 +14,7 @@ func TestEvictedCopyIsReplacedOnlyByUnchangedPage(t *testing.T) {
 	fs.baselineBytes.Store(maxBaselineBytes)
 	// The copy of the first page is evicted.
 	pages, original := byteRange{0, minBaselineBytes + pageSize}, bytes.Repeat([]byte{1}, minBaselineBytes+int(pageSize))
-	fs.recordFill(n, pages, original, 0)
+	fs.recordFill(n, pages, original, fillCounters{})
 	require.EqualValues(t, maxBaselineBytes+minBaselineBytes, fs.baselineBytes.Load())
 
 	written, current := writtenPages{0, bytes.Clone(original)}, bytes.Clone(original)
