@@ -514,6 +514,7 @@ Each section starts with the current design of its mechanism. The decisions that
 <details><summary>Bugs and smaller decisions</summary>
 
 - [A write-back undid other hosts' saved writes](write-back-sends-stored-bytes.md)
+- [A store of a cut-off host undid a later saved write](cut-off-store-undoes-saved-write.md)
 - [An earlier write undid a synced store](earlier-write-undoes-synced-store.md)
 - [A truncate was missed by a host that was truncating or opening the file](concurrent-truncates.md)
 - [A record of mappings, transfers, truncates and locks under faults](page-cache-record.md)
@@ -530,9 +531,11 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Resizes on two hosts gave readers SIGBUS](resize-fails-readers.md)
 - [A direct read missed a store on Linux 6.1](direct-read-misses-own-store.md)
 - [A stalled append overwrote zeros, was torn, or was read at a wrong offset](stalled-appends.md)
+- [A background save tore a cached append](background-save-tears-append.md)
 - [The guard needed more than its second](guard-needs-more-time.md)
 - [An eviction ended the extension of a push lease](eviction-ends-lease-extension.md)
 - [The guard's search for dirty pages outlasted the push lease](slow-search-outlasts-push-lease.md)
+- [The kernel kept a truncated size if no path led to the mount](unreachable-root-keeps-size.md)
 - [A shared mapping of an appender gives `ENODEV`](appender-mapping-gives-enodev.md)
 - [The parts of an asynchronous append were reordered](async-append-reordered.md)
 - [A cached extending write deadlocked with a short READ](cached-write-after-truncate-stalls.md)

@@ -1,0 +1,17 @@
+# A background save tore a cached append
+
+**Found by** the independent test of the core. Without a fault, 14 of 30 snapshots ended inside an append through a cached descriptor. After a kill of the mount, so did 5 of 8 files, for good.
+
+**Cause.** The kernel splits such an append at a page boundary. The mount only deferred recalls between the two parts, so a save in the background or for memory committed the first one alone.
+
+**Fix.** The first part waits for the memory and the quota of the whole append, and goes to a record with room for the rest. That record is not sent before the rest has joined it, so the mirrors get
+both in one write. The wait ends with the grant, with a write-back of the file, or after 5 s, because the caller can have been killed.
+
+Marking the rest as the continuation of a large append was not built: in a stream of large appends, each would continue the previous one without end.
+
+**Test.** `client/background-save-tears-cached-append` saw 96 of 200 bytes before. The finder's two scripts pass.
+
+**What remains.** The request does not tell whether a second part follows, so for an untraced caller the wait would delay each `fsync` or `close` after an append that ends at a page boundary
+(`client/background-save-tears-untraced-append`, an expected failure). Delaying only the background saves for those callers was not tried.
+
+**Cost.** An append that exceeds a quota gets `EDQUOT` instead of a short count. If a caller is killed between the parts, its exit can wait for 5 s.
