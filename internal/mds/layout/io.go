@@ -109,6 +109,13 @@ func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file ob
 	if len(data) == 0 {
 		return nil
 	}
+	if m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
+		return m.writeUnlessPadded(ctx, client, file, offset, data, isUnstable)
+	}
+	return m.storeData(ctx, client, file, offset, data, isUnstable)
+}
+
+func (m *Manager) storeData(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte, isUnstable bool) error {
 	endOffset := offset + uint64(len(data))
 	for deadline := time.Now().Add(holdTimeout); ; {
 		err := m.UpdateFile(file, func(entry *filestate.Entry) error {

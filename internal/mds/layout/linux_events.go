@@ -29,6 +29,8 @@ type Opens interface {
 	MayHaveSkippedFlush(clientstate.Key, object.FileID) bool
 	HasExpiredOpen(object.FileID) bool
 	HasOutdatedSize(clientstate.Key, object.FileID) bool
+	GetOwnSize(clientstate.Key, object.FileID) uint64
+	SetOwnSize(client clientstate.Key, file object.FileID, size uint64)
 }
 
 func (m *Manager) createLinuxState() {

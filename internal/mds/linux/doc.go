@@ -14,6 +14,7 @@
 //   - flushquery asks the mirrors what they have received.
 //   - marks sets and ends those waits, and flushrecords stores them.
 //   - tails hides the holes of a flush through the metadata server, and stalls stops its timeouts for a silent host.
+//   - padding recognizes the zeros with which an outdated last page would erase another client's append.
 //   - layoutrecords recalls the layouts from before a restart.
 //
 // The files linux_*.go of those two packages apply the results to a compound or a grant.

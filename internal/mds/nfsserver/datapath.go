@@ -43,7 +43,7 @@ func (c *compound) wouldBypassTLS() bool {
 	return c.peer.certificate != hostcert.NoCertificate && c.profile.Has(clientstate.UsesKernelLayoutDriver)
 }
 
-// relayNewOpen adds a threshold to the attributes for a withdrawn host's OPEN for writing, and for a direct host's with O_RDWR.
+// relayNewOpen adds a threshold to the attributes for a withdrawn host's OPEN for writing, and for a direct host's with O_RDWR or beside outdated pages.
 // That descriptor then never enters the layout code, so no recall or recovery can interrupt its flushes.
 func (c *compound) relayNewOpen(file object.FileID, attributes *nfs4.Attributes) {
 	if !c.hasExecuted(nfs4.OpOpen) || !c.isWriteOpen() || !c.skipsFlushInRecovery() {
@@ -62,7 +62,8 @@ func (c *compound) relayNewOpen(file object.FileID, attributes *nfs4.Attributes)
 // awaitAttributesOfRelayedOpen makes an OPEN that may need relayNewOpen wait in place of its GETATTR. If that
 // fails, Linux keeps the open without a threshold, and fetches the attributes with a request that cannot have one.
 func (o *opening) awaitAttributesOfRelayedOpen(file object.FileID) error {
-	mayBeRelayed := o.request.Access == openstate.ShareBoth || o.sessions.GetDataPath(o.client).IsWithdrawn() || o.opens.HasRelayedWrites(o.client, file)
+	mayBeRelayed := o.request.Access == openstate.ShareBoth || o.sessions.GetDataPath(o.client).IsWithdrawn() ||
+		o.opens.HasRelayedWrites(o.client, file) || o.opens.GetAccess(o.client, file) == openstate.ShareRead && o.opens.MayHaveOutdatedPages(o.client, file)
 	if !mayBeRelayed || !o.skipsFlushInRecovery() {
 		return nil
 	}

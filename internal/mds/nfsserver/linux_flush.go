@@ -35,6 +35,16 @@ func (s *Server) HasOutdatedSize(client clientstate.Key, file object.FileID) boo
 	return err == nil && s.opens.HasOutdatedSize(client, file, inode.Size)
 }
 
+// GetOwnSize is that of openstate.Table.
+func (s *Server) GetOwnSize(client clientstate.Key, file object.FileID) uint64 {
+	return s.opens.GetOwnSize(client, file)
+}
+
+// SetOwnSize is that of openstate.Table.
+func (s *Server) SetOwnSize(client clientstate.Key, file object.FileID, size uint64) {
+	s.opens.SetOwnSize(client, file, size)
+}
+
 // recordStateRecovery follows any event that runs the state manager of a Linux host, during which an exiting process skips its flush.
 func (c *compound) recordStateRecovery(client clientstate.Key, recordFile func(clientstate.Key, object.FileID)) {
 	if c.sessions.GetProfile(client).Has(clientstate.FlushesPageCache) && c.sessions.GetDataPath(client) != clientstate.PathRelayed {

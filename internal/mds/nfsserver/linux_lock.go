@@ -22,6 +22,9 @@ func (c *compound) acquireLock(inode *namespace.Inode, request openstate.LockReq
 	for {
 		stateID, err := c.opens.Lock(request)
 		unconfirmed, isUnconfirmed := errors.AsType[*openstate.UnconfirmedSizeError](err)
+		if err == nil && request.NeedsCurrentSize {
+			c.opens.SetOwnSize(c.client, inode.ID, inode.Size) // Linux discards its pages after each lock.
+		}
 		if !isUnconfirmed {
 			return stateID, err
 		}
@@ -92,8 +95,10 @@ func (c *compound) recordRevealedSize(inode *namespace.Inode) {
 	switch c.current.openCause {
 	case openedByCreation:
 		c.opens.RecordOpenSize(c.client, inode.ID, c.current.stateID, time.Time{}, version)
+		c.opens.InitializeOwnSize(c.client, inode.ID, inode.Size)
 	case openedByCall:
 		c.opens.RecordOpenSize(c.client, inode.ID, c.current.stateID, c.startTime, version)
+		c.opens.InitializeOwnSize(c.client, inode.ID, inode.Size)
 	case openedOnRequest:
 		c.opens.RecordReopen(c.client, inode.ID, c.current.stateID, c.getBarriers(inode), sizerefresh.Reopen{ArrivalTime: c.startTime, Version: version})
 		c.sizeRefreshes.RecordReopen(time.Now(), c.client, inode.ID)

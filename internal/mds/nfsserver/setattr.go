@@ -170,6 +170,9 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 		}
 		return err
 	})
+	if size != nil && err == nil {
+		c.opens.SetOwnSize(c.client, file, *size)
+	}
 	if size != nil && (!changes.HasWriteOpen || c.operations[c.nextIndex].opcode == nfs4.OpOpen) {
 		c.opens.RecordResize(file)
 	}

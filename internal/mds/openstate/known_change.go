@@ -12,10 +12,13 @@ import (
 func (t *Table) InitializeKnownChange(client clientstate.Key, id object.FileID, change uint64) {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
-	if h := f.holderByClient[client]; h != nil && h.knownChange == 0 && len(h.opens) == 1 && h.opens[0].stateID.Sequence == 1 {
+	if h := f.holderByClient[client]; h != nil && h.knownChange == 0 && h.hasSingleOpen() {
 		h.knownChange = change
 	}
 }
+
+// hasSingleOpen reports whether the client's state of the file results from one OPEN.
+func (h *holder) hasSingleOpen() bool { return len(h.opens) == 1 && h.opens[0].stateID.Sequence == 1 }
 
 // AdvanceKnownChange reports whether the commits of client explain every change of a file since its
 // first open. change is the change attribute after such a commit, which has incremented it once.

@@ -52,6 +52,9 @@ func (f *file) addWriter(h *holder, o *open) {
 	f.hadWriter = true
 	f.writerGeneration++
 	o.writers.generation++
+	if h.writers != nil {
+		h.writers.generation++
+	}
 }
 
 // RecordResize follows a change of the size without an open.

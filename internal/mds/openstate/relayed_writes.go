@@ -15,7 +15,7 @@ type relayState uint8
 
 const (
 	relayNone relayState = iota
-	// relayPossible means that the first OPEN for writing has asked for both modes.
+	// relayPossible means that the first OPEN for writing has asked for both modes, or that its writes must be examined by package padding.
 	relayPossible
 	// relayActive means that the reply to such an OPEN has told the host to use no layout.
 	relayActive
@@ -26,7 +26,7 @@ func (t *Table) addWriteDescriptor(f *file, h *holder, o *open, request OpenRequ
 	hasChanged := false
 	if !h.hasWriteOpen() && (!request.IsReclaim || h.unreclaimed == nil) {
 		wasActive := h.relay == relayActive
-		if h.relay = relayNone; request.Access == ShareBoth && !request.isRestoration() {
+		if h.relay = relayNone; (request.Access == ShareBoth || f.mayHaveOutdatedPages(h)) && !request.isRestoration() {
 			h.relay = relayPossible
 		} else if request.WasRelayed {
 			h.relay = relayActive
@@ -41,7 +41,7 @@ func (t *Table) addWriteDescriptor(f *file, h *holder, o *open, request OpenRequ
 	}
 }
 
-// RelayMappableOpen is RelayOpen for a host whose other descriptors use layouts. It returns true if the host's first write descriptor of the file had O_RDWR.
+// RelayMappableOpen is RelayOpen for a host whose other descriptors use layouts. It returns true if relayPossible applied to the host's first write descriptor.
 func (t *Table) RelayMappableOpen(client clientstate.Key, id object.FileID, stateID nfs4.StateID) (isRelayed bool) {
 	t.visitOpen(client, id, stateID, func(f *file, o *open) {
 		h := f.holderByClient[client]

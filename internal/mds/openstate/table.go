@@ -154,6 +154,10 @@ type holder struct {
 	relay    relayState
 	// knownChange is a change attribute up to which the client has seen or caused every change, or zero.
 	knownChange uint64
+	// ownSize is the result of GetOwnSize.
+	ownSize uint64
+	// writers is from the client's first open, and stays current through its own opens. It is nil if that open was restored.
+	writers *writerSnapshot
 	// unlinkRemovalCount is the file's NameRemovalCount after the client has removed its last name, or zero.
 	unlinkRemovalCount uint32
 	// revealed is the newest size that the client has received.

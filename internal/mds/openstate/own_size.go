@@ -1,0 +1,36 @@
+package openstate
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// GetOwnSize returns padding.Write.OwnSize for client. It is zero after a restart.
+func (t *Table) GetOwnSize(client clientstate.Key, id object.FileID) (size uint64) {
+	t.visitHolder(client, id, func(_ *file, h *holder) { size = h.ownSize })
+	return size
+}
+
+// InitializeOwnSize records the size in the reply to the OPEN of a system call. Only the first one makes Linux discard outdated pages.
+func (t *Table) InitializeOwnSize(client clientstate.Key, id object.FileID, size uint64) {
+	t.visitHolder(client, id, func(_ *file, h *holder) {
+		if h.hasSingleOpen() {
+			h.ownSize, h.writers = size, new(h.opens[0].writers)
+		}
+	})
+}
+
+// MayHaveOutdatedPages reports whether client has a file open, and another client can have written it since the first of those opens.
+func (t *Table) MayHaveOutdatedPages(client clientstate.Key, id object.FileID) (mayHave bool) {
+	t.visitHolder(client, id, func(f *file, h *holder) { mayHave = f.mayHaveOutdatedPages(h) })
+	return mayHave
+}
+
+func (f *file) mayHaveOutdatedPages(h *holder) bool {
+	return h.getAccess() != 0 && (h.writers == nil || *h.writers != writerSnapshot{generation: f.writerGeneration})
+}
+
+// SetOwnSize records that client has given a file its size, or has discarded its cached pages at that size.
+func (t *Table) SetOwnSize(client clientstate.Key, id object.FileID, size uint64) {
+	t.visitHolder(client, id, func(_ *file, h *holder) { h.ownSize = size })
+}
