@@ -130,7 +130,7 @@ func (m *Manager) watchIndirectGrant(entry *filestate.Entry, client clientstate.
 			return
 		}
 		isDue := slices.ContainsFunc(grant.Locations, m.hasRunEnded) || m.hasBetterLocation(entry.File, client, grant.Locations) ||
-			grant.Policy == object.FailAllWrites && grant.IsRecallDue(time.Now(), m.flushes.QueryFlush(entry, &grant.Grant))
+			grant.Policy == object.FailAllWrites && m.isRecallDue(entry, client, &grant.Grant, m.flushes.QueryFlush(entry, &grant.Grant))
 		if !isDue {
 			m.watchIndirectGrant(entry, client, grant)
 		} else if isCurrent() {

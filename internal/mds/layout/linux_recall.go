@@ -1,12 +1,17 @@
 package layout
 
 import (
+	"context"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 )
+
+// pingCount is the number of consecutive callbacks that a host answers before it counts as having read the replies that preceded them.
+// After a stall, Linux can serve the first ones before it reads its other connections.
+const pingCount = 8
 
 // deferRecall recalls the Linux host that holds the intent when that is least likely to interrupt a flush.
 func (m *Manager) deferRecall(entry *filestate.Entry) {
@@ -31,14 +36,33 @@ func (m *Manager) watchWriter(entry *filestate.Entry, writer clientstate.Key, la
 	for isRecallNeeded(entry, writer, layout) {
 		grant := layout.LinuxGrant
 		mirrors := m.flushes.QueryFlush(entry, grant)
-		isDue := isRecallNeeded(entry, writer, layout) && layout.LinuxGrant == grant && (layout.Returned != nil || grant.IsRecallDue(time.Now(), mirrors))
-		if isDue && m.displaceWriter(entry, writer, layout, mirrors) {
+		isCurrent := func() bool { return isRecallNeeded(entry, writer, layout) && layout.LinuxGrant == grant }
+		isDue := isCurrent() && (layout.Returned != nil || m.isRecallDue(entry, writer, grant, mirrors))
+		if isDue && isCurrent() && m.displaceWriter(entry, writer, layout, mirrors) {
 			return
 		}
 		if !m.SleepUnlocked(entry, flushPollInterval) {
 			return
 		}
 	}
+}
+
+// isRecallDue is Grant.IsRecallDue, but a host whose writes fail must also show that it runs. A stalled one has not read those replies,
+// which the recall would cancel, so that a close could succeed. It may unlock entry meanwhile.
+func (m *Manager) isRecallDue(entry *filestate.Entry, host clientstate.Key, grant *flushbarrier.Grant, mirrors flushbarrier.Mirrors) bool {
+	if isDue := grant.IsRecallDue(time.Now(), mirrors); !isDue || !grant.NeedsRunningHost(time.Now(), mirrors) {
+		return isDue
+	}
+	m.Files.Suspend(entry)
+	defer m.Files.Resume(entry)
+	ctx, cancel := context.WithTimeout(m.ctx, holdTimeout)
+	defer cancel()
+	for range pingCount {
+		if !isCallbackAnswered(m.Sessions.PingClient(ctx, host)) {
+			return false
+		}
+	}
+	return true
 }
 
 // displaceWriter makes layout indirect if it can. Otherwise it starts the recall, and lets the file's plan revoke a writer that ignores it.

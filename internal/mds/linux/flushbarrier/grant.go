@@ -66,6 +66,11 @@ func (g *Grant) IsRecallDue(now time.Time, mirrors Mirrors) bool {
 	return mirrors.isIdle() && !isFlushStarting && now.Sub(g.Time) >= idlePeriod
 }
 
+// NeedsRunningHost reports whether a recall that is due could cancel the reply to a failed write, and can still be deferred.
+func (g *Grant) NeedsRunningHost(now time.Time, mirrors Mirrors) bool {
+	return (g.Policy == object.FailAllWrites || mirrors.hasFailedWrite()) && now.Sub(g.deferralStart) < maxRecallDeferral
+}
+
 // HasReportedFailure reports whether the grant's LAYOUTRETURN shows that the program gets an error for its writes.
 // Linux counts bytes as not delivered only if it has received a stable reply with a count of 0.
 func (g *Grant) HasReportedFailure(report *nfs4.FlexFilesReturn) bool {
