@@ -1,16 +1,39 @@
-# An append replaced another host's record with zeros (open)
+# An append replaced another host's record with zeros (partly open)
 
-- **Found by** the independent test of the Linux client. Two hosts take turns with `echo >>log`. If an idle process on the Linux host has the log open for writing, its next append zeroes the other host's closed record.
-  A follower on that host reads zeros there too.
+- **Found by** the independent test of the Linux client. Two hosts take turns with `echo >>log`. If an idle process on the Linux host has the log open, its next append zeroed the other host's closed record.
+  A reader such as `less` suffices, because the appender's own open already counts as a writer. A follower on that host reads zeros there too.
 - **Cause:** while a host has a writer, `nfs_update_inode` takes the new size but keeps the cached pages, [as for an overwrite](linux-page-cache.md#what-no-server-can-do). The last page is zero beyond the former size, and `nfs_can_extend_write` sends all of it.
-- **Control:** `linux/append-after-open-zeroes-saved-record` fails alike relayed, direct and on Linux's own server. A direct host keeps the record unless it reads the log, or the idle descriptor has `O_RDWR`.
-  The latter passed on the fourth release, which did not [relay such descriptors](relayed-mappable-descriptors.md). Why direct writes escape was not traced.
+- **Control:** Linux's own server loses the record too. On the fourth release, a direct host kept it unless it read the log. By the source, an outstanding LAYOUTCOMMIT keeps the change attribute invalid, which disables the extension.
+  [Relaying `O_RDWR` descriptors](relayed-mappable-descriptors.md) had ended that.
+
+## Fix
+
+The MDS remembers the size that each Linux host has given the file, or has seen at its first open or its latest lock. It refuses a WRITE with `EIO` if that extends the file, and changes
+the bytes beyond that size only by replacing their end with zeros (`linux/padding`). The bytes beyond the end of the file are stored. Linux discards its pages after the error, so its readers get the record too.
+
+A direct host's first write descriptor is relayed if the host has the file open already, and another client has had it open for writing since.
+
+No reply to that WRITE is right without an error. A program that calls `pwrite` with those zeros and the record leaves the same page, and so sends the same request.
 
 | Option | Result |
 |---|---|
-| No attributes in the reply to a relayed WRITE | Built. The script still failed, relayed and with `O_RDWR`. The next OPEN's attributes make the page valid again. |
-| Never give a host with a writer the change attribute, so that it extends no write | Not built. Each read would send a GETATTR, and a host that has not written yet keeps a valid one. |
-| Keep the stored bytes where an extending WRITE has zeros in another host's range | Not built. A program can write those zeros, and would lose them silently. Direct writes do not pass the MDS. |
-| Refuse that WRITE, after which Linux discards its pages | Not built, and the best candidate for relayed writes: `EIO` in place of a loss. It needs each host's outdated ranges, as a [guard](killed-linux-writes.md) has. |
+| No attributes in the reply to a relayed WRITE | Built. The script still failed. The next OPEN's attributes make the page valid again. |
+| Never give a host with a writer the change attribute, so that it extends no write | Not built. Each read would send a GETATTR, and a host that has not written yet keeps a valid one. An OPEN that overtakes the host's CLOSE would keep outdated pages. |
+| Keep the stored bytes, and report success | Not built. A program that writes those zeros would lose them silently. Every later append repeats them, also after an MDS restart. |
+| Beside a mere reader, refuse the OPEN once with `NFS4ERR_STALE` | Not built. By the source, the repetition by name discards the pages without an error. It would take one of the two refusals that [former names](truncating-open-escapes-name-history.md) need. |
+| A delegation, whose return invalidates the change attribute | Not built. The MDS has no delegations. |
+| **Refuse the WRITE, and store its new bytes** | Chosen. |
 
-A lock on the file itself discards the pages, and avoids it.
+**Cost.** Such an append reports `EIO`. Without `sync`, Linux repeats that error at each `close` of the file until a process calls `fsync`. Under an indirect layout, the writes until its recall fail too, and are not stored.
+A program that does write such zeros gets `EIO` once. After an MDS restart, that applies to zeros over the host's own last bytes too. An extending WRITE whose byte at the former end is zero can cost one read.
+
+## What remains
+
+- A write that does not extend the file still stores the outdated page.
+- A host that has a mirrored write layout bypasses the MDS. Another host's append normally ends that layout.
+- If the reply with the error is lost, the repetition no longer extends the file, and stores the zeros. Storing nothing would avoid that, but `echo` ignores an error of `close`, and would lose its record each time.
+
+A lock on the file itself discards the pages, and avoids all of it.
+
+**Tests:** `linux/append-after-open-zeroes-saved-record` has an idle descriptor in each access mode, and three writes of zeros that must succeed. `TestOnlyZerosOverAnotherClientsAppendArePadding` covers the rule.
+`linux/append-after-open-gives-eio` and `linux/overwrite-after-open-zeroes-saved-record` are expected failures.
