@@ -294,6 +294,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A direct flush waited for its own push](flush-waits-for-its-own-push.md)
 - [FICLONE failed on a direct host](ficlone-gives-exdev.md)
 - [An append zeroed another host's record](append-zeroes-other-hosts-record.md)
+- [A recall canceled a quota's error](recall-cancels-quota-error.md)
 - [What the Linux client's caches hide from every server](linux-stale-caches.md)
 - [An overtaken relayed WRITE](overtaken-relayed-write.md)
 - [Zeros beside a stalled relayed host](stalled-relayed-host.md)
