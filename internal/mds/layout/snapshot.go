@@ -248,9 +248,10 @@ func (m *Manager) IsBeingWritten(file object.FileID) bool {
 	if entry == nil {
 		return false
 	}
-	isInPause := entry.File.IsInPause(entry.Driver != nil)
+	isInPause, lastWriter := entry.File.IsInPause(entry.Driver != nil), entry.File.Succession.LastWriter
 	m.Files.Unlock(entry)
-	return isInPause && m.awaitOpens() && m.opens.HasOtherWriteOpen(0, file)
+	// A writer in grace may yet reclaim its open.
+	return isInPause && (m.Sessions.IsInGrace(lastWriter) || m.awaitOpens() && m.opens.HasOtherWriteOpen(0, file))
 }
 
 // hasAwaitedClone reports whether a change of file waits for a clone whose second copy is under way.

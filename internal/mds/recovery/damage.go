@@ -49,6 +49,20 @@ func (t *mirrorTrust) confirmSuspectMirror(mirror, source *Mirror) {
 	}
 }
 
+// confirmReplacedMirror is confirmSuspectMirror for a replaced mirror that a copy has given the content and the damage of source.
+// It reports whether mirror has thereby become usable for a composite.
+func (t *mirrorTrust) confirmReplacedMirror(mirror, source *Mirror) bool {
+	status, expected := mirror.round.status, source.round.status
+	isEqual := status.Length == expected.Length && status.Digest == expected.Digest && status.DamagedBlockCount == expected.DamagedBlockCount
+	if mirror.Coverage != CoverageFull || mirror.Until == 0 || !mirror.mayHideRollback() || !mirror.round.isExhausted || !mirror.canSupplyData() || !isEqual {
+		return false
+	}
+	mirror.IsSuspect = false
+	mirror.clearUnwitnessedWrites()
+	t.markChanged()
+	return true
+}
+
 func (t *mirrorTrust) isExpectedBack(mirror *Mirror) bool {
 	state := t.getServer(mirror).State
 	return state == ServerDown || state == ServerConnecting

@@ -178,3 +178,22 @@ func TestRestartedPartialMirrorRejoinsBesideReplacedOne(t *testing.T) {
 	require.Equal(t, BlockedByDamage, f.runToEnd(true).Blocker.Cause)
 	require.Equal(t, []object.StoreID{storeA, storeD}, listStores(f.requireGrant(writer).Mirrors))
 }
+
+func TestLostMirrorBesideDamagedSourceJoinsTheLayout(t *testing.T) {
+	for _, wasPartial := range []bool{false, true} {
+		f := newVerifiedFile(t, 2)
+		f.setState(storeC, ServerDead)
+		f.setState(storeD, ServerDead)
+		if wasPartial {
+			f.findMirrorOnStore(storeB).From = f.GrantEpoch
+		}
+		f.statuses[storeA], f.statuses[storeB] = object.Status{Length: f.size, DamagedBlockCount: 1}, object.Status{}
+		f.servers[storeB].RollbackEpoch = f.AllocateEpoch()
+		f.restartServer(storeB)
+		f.AddWaiter(writer)
+		require.Equal(t, BlockedByDamage, f.runToEnd(true).Blocker.Cause)
+		grant := f.requireGrant(writer)
+		require.Equal(t, []object.StoreID{storeA, storeB}, listStores(grant.Mirrors))
+		require.True(t, grant.Mirrors[1].IsPartial)
+	}
+}

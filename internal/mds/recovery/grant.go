@@ -182,8 +182,7 @@ func (f *File) prepareDegradedGrant() error {
 // recycleReplacedMirrors turns replaced mirrors into copy targets that join the
 // next layout, if the file needs their servers. Outside the layout they would
 // never catch up with a fast writer. That ends their coverage, so it requires complete
-// mirrors in two failure domains. An object that was partial before is dropped instead,
-// because its recorded ranges are outdated.
+// mirrors in two failure domains.
 func (f *File) recycleReplacedMirrors() {
 	selected, _ := f.selectWriteMirrors()
 	var complete, peers []*Mirror
@@ -198,21 +197,31 @@ func (f *File) recycleReplacedMirrors() {
 	if f.countDomains(complete) < MinimumMirrorCount {
 		return
 	}
-	var outdated []object.Epoch
+	var recycled []*Mirror
 	for index := range f.Mirrors {
 		mirror := &f.Mirrors[index]
 		isNeeded := f.countDomains(peers) < int(f.MirrorCount) && !sharesDomain(f.environment, mirror, peers)
 		if !isNeeded || slices.Contains(selected, mirror) || !mirror.isFenced() || !f.isRetained(mirror) || f.isDegraded(mirror) {
 			continue
 		}
-		peers = append(peers, mirror)
+		peers, recycled = append(peers, mirror), append(recycled, mirror)
+	}
+	f.recycleMirrors(recycled)
+}
+
+// recycleMirrors turns mirrors into copy targets that can join a layout. An object
+// that was partial before is dropped instead, because its recorded ranges are outdated.
+func (s *fileState) recycleMirrors(mirrors []*Mirror) {
+	var outdated []object.Epoch
+	for _, mirror := range mirrors {
 		if mirror.From == 0 {
 			mirror.Coverage, mirror.Until, mirror.UnfencedState = CoverageEmpty, 0, UnfencedState{}
 			mirror.HasCurrentBlocks = false
-			f.invalidateReaders()
+			s.invalidateReaders()
+			s.markChanged()
 		} else {
 			outdated = append(outdated, mirror.Serial)
 		}
 	}
-	f.dropMirrors(func(mirror *Mirror) bool { return slices.Contains(outdated, mirror.Serial) })
+	s.dropMirrors(func(mirror *Mirror) bool { return slices.Contains(outdated, mirror.Serial) })
 }

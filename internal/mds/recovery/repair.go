@@ -55,6 +55,12 @@ func (p *repairPlanner) planRepair() Action {
 		}
 	}
 
+	// No copy from a damaged source completes a lost mirror, so it can join a layout only as a partial one.
+	lost := p.selectMirrors(func(mirror *Mirror) bool { return mirror.Coverage == CoverageLost && mirror.round.isExhausted })
+	if len(lost) > 0 && p.grants.hasWaitingWriter() && !p.placer.canGrantDegraded() {
+		p.recycleMirrors(lost)
+	}
+
 	source := p.findMirrorBySerial(p.Source)
 	var identical, targets []*Mirror
 	for _, mirror := range p.selectMirrors((*Mirror).isFenced) {
@@ -64,6 +70,10 @@ func (p *repairPlanner) planRepair() Action {
 			mirror.isDamageReported = mirror.isDamaged()
 		}
 		p.trust.confirmSuspectMirror(mirror, source)
+		if p.trust.confirmReplacedMirror(mirror, source) {
+			p.resetRound()
+			return p.planRepair()
+		}
 		switch {
 		case !p.placer.isRetained(mirror):
 		case isIdentical || mirror.round.isExhausted:

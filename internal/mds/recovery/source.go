@@ -103,7 +103,7 @@ func (p *repairPlanner) compareSources(a, b *Mirror) int {
 
 // planHealing returns a copy that leads to the repair of source's damaged blocks,
 // if there is one. They come from the other complete mirrors, the best first, or
-// else from a composite of undamaged mirrors.
+// else from a composite.
 func (p *repairPlanner) planHealing(source *Mirror, complete []*Mirror) Action {
 	blockSources := slices.DeleteFunc(slices.Clone(complete), func(mirror *Mirror) bool { return mirror == source || mirror.round.hasHealed })
 	if len(blockSources) > 0 && !p.placer.refusesCopies(source) {
@@ -112,7 +112,14 @@ func (p *repairPlanner) planHealing(source *Mirror, complete []*Mirror) Action {
 	if slices.ContainsFunc(complete, func(mirror *Mirror) bool { return !mirror.isDamaged() }) {
 		return Action{}
 	}
-	return p.planComposite(func(mirror *Mirror) bool { return mirror.canSupplyData() && !mirror.isDamaged() })
+	if action := p.planComposite(func(mirror *Mirror) bool { return mirror.canSupplyData() && !mirror.isDamaged() }); action.Kind != ActionNone {
+		return action
+	}
+	// A replaced mirror with damage of its own can supply the other blocks, once it is complete. It stays so only if the next layout lists it.
+	return p.planComposite(func(mirror *Mirror) bool {
+		isBase := mirror.Coverage == CoverageFull && p.placer.isRetained(mirror) && !p.placer.isDegraded(mirror)
+		return mirror.canSupplyData() && !mirror.IsComplete() && !mirror.mayHideRollback() && (isBase || !mirror.isDamaged())
+	})
 }
 
 // hasComparableMirror reports whether the choice of source over another complete mirror shows
