@@ -19,3 +19,10 @@
 - **Not built:** giving the clone to the later snapshots. That needs proof that the file has not changed since, also after the first snapshots have been deleted.
 - **Cost:** snapshots of that tree fail while such a copy needs over 30 s, as for any open file with one mirror. A clone without a target fails none.
 - **Test:** `ds/later-snapshot-prolongs-wait-of-writer` failed 2 of 2 runs before, and passed 10 of 10 after.
+
+## A writer in grace
+
+- **Found by** the same test. After an MDS restart, a save of 7 bytes to a file under repair took 37 s.
+- **Cause:** the writer's host had not reclaimed its open yet, so the creation took the file for closed.
+- **Fix:** such a file counts as open while its latest writer is in grace. A creation that precedes the new term's first scan of the repair queue can still miss it, and the next write then waits for one copy.
+- **Test:** `ds/restart-lets-snapshot-omit-open-file` failed before, and passed 10 of 10 runs after.
