@@ -75,7 +75,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A write into a lost block never ended](write-to-lost-block.md)
 - [A clone never regained its second mirror](clones-never-regain-mirror.md)
 - [A new MDS could not clone on data servers of the fourth release](new-mds-blocks-snapshot-writes.md)
-- [A block that is damaged on every mirror leaves the file with one usable mirror (open)](shared-damage-leaves-one-mirror.md)
+- [A block that is damaged on every mirror left the file with one usable mirror](shared-damage-leaves-one-mirror.md)
 - [The queue was empty before its last repair was in the log](idle-before-last-repair.md)
 
 </details>

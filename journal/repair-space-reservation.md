@@ -38,5 +38,6 @@ At the server's return, files that are in memory are planned before the scan of 
 **Fix.** Such a reservation outlasts the driver, until the state of that server changes. Keeping it while the source is offline was rejected, because it would block other repairs for the whole outage.
 
 **What remains.** A client's request just after a restart can still precede the first scan. Its copy may then fail on a full server, and is repeated.
+Making that request wait for the scan was rejected on paper. The scan advances only as repairs end, so a writer would wait for the backlog.
 
 **Test.** `ds/target-outage-loses-repair-reservations` failed 2 of 2 runs before, with 6 targets for 4 files.

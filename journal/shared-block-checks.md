@@ -24,7 +24,10 @@ Those runs used b31990df, the last five with the fixes of the metadata restore.
 | 1,500 | 87, 89, 89 | 53, 56, 57 | 0.99, 0.92, 0.93 | 2.99, 2.47, 2.45 |
 
 The wait does not follow the backlog. It does follow the file's size, because the first write after a snapshot waits for one copy of it: an independent test saw 33 s at 60 Mbit/s.
-That test also saw a rebuild take 2 to 3 times the lost space, in 3 of 7 runs. A target that counts as slow for a while may separate a family; that was not traced.
+That test also saw a rebuild take 2 to 3 times the lost space, in 3 of 7 runs.
+A later experiment rebuilt a file of 16 MiB and its 12 snapshots on 5 servers. All versions went to one server in 4 runs without a writer, and in 3 of 4 with one at 60 Mbit/s. In the last,
+one version went to a second server, which thus stores all its blocks again. No server was logged as slow, but 16 copies had failed. The probable cause is the suspension of a
+target after three failed copies. That rule stays, because a file must regain its second mirror even if the server of its family takes no copy.
 
 ## A test that had become weaker
 
