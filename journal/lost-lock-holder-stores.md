@@ -6,6 +6,6 @@
 
 **Fix.** Write-backs are refused while any open of the file for reading and writing has lost its lock.
 
-**Cost.** A page does not show whose stores it holds, so those of a new open fail with `EIO` too, until the old one is closed.
+**Cost.** A page does not show whose stores it holds, so those of a new open fail with `EIO` too, until the [holder is closed](lost-lock-discards-later-stores.md).
 
 **Test.** `client/lost-lock-holder-stores` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.

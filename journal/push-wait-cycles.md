@@ -65,6 +65,12 @@ the next write asks for `security.capability`, under the inode's lock and before
 - A silent mount's write can already wait for a page. `fuse_perform_write` has then set `FUSE_I_SIZE_UNSTABLE`, so `fuse_read_update_size` ignores a short READ, and only an error unlocks that page.
 - A host whose first open races with the truncate gets no announcement. The MDS could delay that OPEN, which was not built.
 
+## Three hosts
+
+With stopped children to order the calls, a truncate, a first write and an append with `O_SYNC` on three hosts took 2.0 to 2.1 s in 4 of 4 rounds (`client/three-hosts-wait-for-truncate`, an expected failure).
+With `fsync` in place of `O_SYNC` they ended when the children resumed, because an FSYNC lends its lock to the gate. The first write cannot lend its lock to the raise, since an append has chosen its offset by then.
+The MDS could end the truncate's attempt at once, but a series of such appends would then starve it. That was not built.
+
 ## The reset after a truncating open
 
 The kernel sets its size to 0 after the reply to an open with `O_TRUNC`, and sends no request for that. The reset can follow a later write, and then undercuts the mount's lower bounds.
