@@ -50,7 +50,7 @@ func (h stateHolder) Reclaim(ctx context.Context, recovery *nfs4client.Recovery)
 
 // Reopen opens the files whose reclaim was refused, because the lease had expired.
 func (h stateHolder) Reopen(ctx context.Context, recovery *nfs4client.Recovery) error {
-	for _, method := range []reopenMethod{reopenAsOpener, reopenAsOwner, reopenAsClient} {
+	for _, method := range []reopenMethod{reopenAsOwner, reopenAsClient} {
 		if err := h.reopenFiles(ctx, recovery, method); err != nil {
 			return err
 		}
@@ -63,9 +63,8 @@ func (h stateHolder) Reopen(ctx context.Context, recovery *nfs4client.Recovery) 
 type reopenMethod int
 
 const (
-	reopenAsOpener reopenMethod = iota + 1
-	// reopenAsOwner needs no trust in the client's root.
-	reopenAsOwner
+	// reopenAsOwner has the opener's credential, and needs no trust in the client's root.
+	reopenAsOwner reopenMethod = iota + 1
 	// reopenAsClient is the last one, because a later root squash ends the opens of root.
 	reopenAsClient
 )
@@ -146,7 +145,7 @@ type openTask struct {
 func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
 	args := t.file.state.client.newOpenArgs(t.file, t.claim)
 	args.Owner.ClientID = compound.ClientID
-	if t.method >= reopenAsOwner {
+	if t.method != 0 {
 		args.ShareAccess |= nfs4.ShareAccessAsOwner
 	}
 	if t.hasUnsavedWrites {
