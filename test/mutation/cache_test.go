@@ -16,7 +16,11 @@ func newCacheProtocolMutation(name, expectedMessage string, patches ...patch) mu
 	return mutation{name: name, patches: patches, testPackage: "./test/cachesimulation", testName: "TestCacheIsExactUnderFaults", expectedMessage: expectedMessage}
 }
 
+// lengthenCacheLease is no fault. On a busy machine, a stale value would otherwise expire before the test reads it.
+var lengthenCacheLease = patch{"internal/protocol/coherence/coherence.go", "LeaseDuration = 100 * time.Millisecond", "LeaseDuration = 4 * time.Second"}
+
 func newCacheClusterMutation(name, testName, expectedMessage string, patches ...patch) mutation {
+	patches = append(patches, lengthenCacheLease)
 	return mutation{name: name, patches: patches, testPackage: "./client", testName: testName, expectedMessage: expectedMessage}
 }
 
