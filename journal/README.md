@@ -186,6 +186,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Many locks outlasted grace, and many waiters stopped all grants](many-locks-and-waiters.md)
 - [Reads of a file with many links stalled a cluster with an audited tree](audit-search-of-many-links.md)
 - [An expired lease discarded the writes to a file with mode 444](expired-lease-fails-read-only-file.md)
+- [The reopen after a rule change was audited as a denial](reopen-audits-false-denial.md)
 - [A deletion destroyed a file that a client with an expired lease had open](expired-lease-loses-deleted-file.md)
 - [A dead host's deleted file caused ENOSPC during grace](kept-file-fills-cluster-in-grace.md)
 - [A layout's seqid did not wrap](layout-seqid-does-not-wrap.md)

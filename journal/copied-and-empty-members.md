@@ -42,6 +42,9 @@ Checking every segment was rejected: after a `chown -R`, each start would count 
 Such a backup after the member's last write leaves exactly what `cp -a` of the same files leaves, so no rule can tell them apart. With one of two domains down, that start waits
 (`mds/stopped-member-backup-is-taken-for-copy`). The rule was kept, because a wait is better than old metadata.
 
+Only an orderly stop could leave more evidence: a new file with its own birth time and the log's last position, deleted durably before the next write. A witness would need the same.
+That was not built. It cannot help after a crash, which is the script's case and the one in which a domain is likely to be down.
+
 **What remains.** `cp -r` over a witness's file is not detected, because its record is written all the time and holds no clock. That matters only in the case of
 [two old members](divergent-members.md). `TestWitnessFromInPlaceCopyDoesNotOutvoteCurrentMember` has `cp -a` in that case, and failed before.
 

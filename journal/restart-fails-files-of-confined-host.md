@@ -9,3 +9,9 @@
 - **Cost:** a confined host's first open and last close of a file each wait for a commit, which was not measured. The record's version rises from 2 to 3, and with it that of the MDS store.
 - **Tests:** `access/confined-reader-loses-deleted-file-at-restart` and `linux/restart-discards-writes-of-confined-host` failed on 4edff959, and pass.
   `TestConfinedOpenIsReclaimableOnlyWithinItsFormerSubtree` covers a changed rule.
+
+## The upgrade
+
+The independent test of the operator's tools found that the restart of the upgrade still fails such a file, because the fourth release has stored no record of its open.
+The new MDS then gets the same reclaim from that host as from one that has closed the file, or has learned its filehandle in another way. Accepting both would let a host leave its subtree,
+so the reclaim is refused. Expected failure: `access/upgrade-fails-moved-file-of-confined-host`.
