@@ -245,7 +245,8 @@ func (fs *fileSystem) adoptVersion(ctx context.Context, n *node, version coheren
 	}
 	if version.Change == 0 {
 		defer time.AfterFunc(fetchTimeout, func() {
-			if version.StartOffset >= version.EndOffset || n.readWriterCount.Load() == 0 && n.pages.revokeFile(ctx) || n.pushes.isStalled.Load() || n.readerCount.Load() == 0 {
+			// Beside a writer, a revocation keeps the size.
+			if version.StartOffset >= version.EndOffset || n.writerCount.Load() == 0 && n.pages.revokeFile(ctx) || n.pushes.isStalled.Load() || n.readerCount.Load() == 0 {
 				markRevoked()
 			}
 		}).Stop()
