@@ -529,6 +529,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A refused write was read, and erased a store](refused-write-replaces-cached-data.md)
 - [`munmap` saved nothing after another process's truncate](munmap-after-truncate-saves-nothing.md)
 - [A push counted as applied although it was not](unapplied-push-is-confirmed.md)
+- [A Linux host's append was confirmed without its size](revocation-keeps-size-beside-writer.md)
 - [A truncating host missed a save](save-beside-truncate-is-missed.md)
 - [Files with `O_RDWR` had no guard, and `fstat` undid a revocation](guard-for-read-write-files.md)
 - [Resizes on two hosts gave readers SIGBUS](resize-fails-readers.md)

@@ -14,3 +14,6 @@
 (`client/unmapped-ring-misplaces-read`), at the cost of a search of the caller's descriptors for each traced io_uring request.
 
 **Test.** `client/extra-completion-misplaces-read` failed 1 of 1 runs before, and passed 3 of 3 after.
+
+**Failed attempt for the reused entry.** A build that traced no read of a process with two rings passed `client/reused-entry-misplaces-read` in 2 of 2 runs, but lost data in 2 of 2 runs of
+`client/read-beside-second-ring-is-lost`. That needs only a second ring, so it was withdrawn. The READ names no buffer, and a ring's `fdinfo` lists no running request, so the two cases look alike.

@@ -17,6 +17,6 @@ The functions are those of Linux 6.12. Attempts that other files describe are li
 
 - **`getcwd`.** It reads the dentries without a request. Only a lookup of the new name before the other host's rename returns would move them. That needs pushes for directories, and
   an open state for working directories, of which the kernel tells nothing. It was not built (`client/getcwd-gives-former-path`).
-- **A reused io_uring entry.** Distrusting every second ring would end the [misplaced read](extra-completion-misplaces-read.md), but lose more direct reads instead, so it was not built.
+- **A reused io_uring entry.** Distrusting every second ring would end the [misplaced read](extra-completion-misplaces-read.md), but it lost direct reads instead, and was withdrawn.
 - **`fgetxattr` of an ACL, and `O_PATH`.** The kernel answers the first from its cache, and sends no OPEN for the second. Both need the same pushes or opens for every
   looked-up inode, which were not built (`client/descriptor-gives-former-acl`, `client/path-descriptor-of-deleted-file-gives-estale`).

@@ -9,3 +9,6 @@ would correct that, but a raise of the size voids it. `vfs_link` refuses a count
 `stat` still returns them. For a caller outside the PID namespace it can do so only until its own reply.
 
 **Test.** `client/link-of-open-file-gives-enoent` gave the error in 2 of 3,759 calls before the fix, and passes with it.
+
+**Outside the PID namespace (open).** `fuse_entry_unlinked` raises `attr_version` and calls `drop_nlink` after the reply, without a request. Only a reply that the kernel applies in between is counted twice,
+and without the caller's thread ID nothing shows when that interval ends. Voiding the replies for longer would hide new permissions. The same script on such a mount had no error in 1,349 and 1,213 calls.

@@ -1,0 +1,18 @@
+# A Linux host's append was confirmed without its size
+
+**Found by** the attempt to write a test for a [push that waits for its attributes](unapplied-push-is-confirmed.md). With descriptors for reading and for writing on a mount, `sendfile` missed a direct Linux
+host's saved append if one GETATTR took 20 ms. The known issue had named 5 s.
+
+**Cause.** After 20 ms the mount revoked the file and confirmed the push, unless an open had `O_RDWR`. But beside any writer, a revocation keeps the size.
+
+**Fix.** It does so only without a writer.
+
+**Test.** `client/unknown-size-hides-linux-append` failed before.
+
+**A wrong guess.** Its first version passed, because the rule for its proxy lacked `linux-sync`, which made the guest a relayed host.
+
+**What remains.** After 5 s the push is still confirmed (`client/slow-size-hides-linux-append`, an expected failure). The GETATTR waits for an unfinished flush, whose next WRITE waits for that push.
+A fix must raise the size without knowing it, so it must hold the inode's lock from that raise until a child has lowered the size again. Otherwise `generic_write_checks` gives an append the revoked size as its offset.
+That was not built.
+
+**Cost.** Such a flush can now wait for 5 s beside those two descriptors, as it already could beside `O_RDWR`.
