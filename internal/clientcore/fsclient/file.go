@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/semaphore"
@@ -32,6 +33,9 @@ type File struct {
 	cursorLock *semaphore.Weighted
 	cursor     int64
 	readAhead  readAhead
+
+	// hasLostWriteAccess means that a read-only export rule has left the open only its right to read.
+	hasLostWriteAccess atomic.Bool
 
 	// The remaining fields are guarded by state.mutex.
 	stateID nfs4.StateID
@@ -103,6 +107,14 @@ func (f *File) HasLostLock() bool {
 
 func (f *File) isWritable() bool { return f.access&nfs4.ShareAccessWrite != 0 }
 
+// getGrantedAccess returns the access of the server's open.
+func (f *File) getGrantedAccess() nfs4.ShareAccess {
+	if f.hasLostWriteAccess.Load() {
+		return nfs4.ShareAccessRead
+	}
+	return f.access
+}
+
 func (f *File) getStateID() nfs4.StateID {
 	f.state.mutex.Lock()
 	defer f.state.mutex.Unlock()
@@ -119,6 +131,8 @@ func (f *File) checkAccess(access nfs4.ShareAccess) error {
 		return ErrClientClosed
 	case f.access&access == 0:
 		return syscall.EBADF
+	case f.err == nil && f.getGrantedAccess()&access == 0:
+		return syscall.EROFS
 	case f.err == nil && access == nfs4.ShareAccessWrite:
 		return f.writeErr
 	default:

@@ -115,9 +115,9 @@ func (s *fileState) removeIfUnused() {
 
 // findOpen returns an open whose stateid permits access, or nil.
 func (s *fileState) findOpen(access nfs4.ShareAccess) *File {
-	index := slices.IndexFunc(s.opens, func(f *File) bool { return f.access&access != 0 && !f.isStateLost && !f.wasCloseSent })
+	index := slices.IndexFunc(s.opens, func(f *File) bool { return f.getGrantedAccess()&access != 0 && !f.isStateLost && !f.wasCloseSent })
 	if index < 0 {
-		index = slices.IndexFunc(s.opens, func(f *File) bool { return f.access&access != 0 && !f.isStateLost })
+		index = slices.IndexFunc(s.opens, func(f *File) bool { return f.getGrantedAccess()&access != 0 && !f.isStateLost })
 	}
 	if index < 0 {
 		return nil

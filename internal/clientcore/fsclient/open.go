@@ -260,7 +260,7 @@ func (o *openCall) undo() {
 }
 
 func (c *Client) newOpenArgs(file *File, claim nfs4.ClaimType) nfs4.OpenArgs {
-	args := nfs4.OpenArgs{ShareAccess: file.access, Owner: nfs4.StateOwner{Owner: file.owner}, Claim: claim}
+	args := nfs4.OpenArgs{ShareAccess: file.getGrantedAccess(), Owner: nfs4.StateOwner{Owner: file.owner}, Claim: claim}
 	if file.flag&OpenForExecution != 0 {
 		args.ShareAccess |= nfs4.ShareAccessExecute
 	}

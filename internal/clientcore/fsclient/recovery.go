@@ -2,8 +2,10 @@ package fsclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -176,6 +178,10 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 	case results.Status != nfs4.OK && t.claim == nfs4.ClaimPrevious:
 		s.loseOpen(file)
 	case results.Status == nfs4.ErrAccess && t.method != reopenAsClient:
+	case errors.Is(translateError(results.Status), syscall.EROFS) && file.getGrantedAccess() == nfs4.ShareAccessBoth:
+		file.hasLostWriteAccess.Store(true)
+		s.discardUnsaved(fmt.Errorf("reopen for writing after the lease expired: %w", syscall.EROFS))
+		return false
 	case results.Status != nfs4.OK:
 		file.err = fmt.Errorf("reopen after the lease expired: %w", translateError(results.Status))
 		if file.isWritable() {
