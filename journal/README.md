@@ -448,6 +448,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [`flock -w` did not time out during an outage](lock-timeout-waits-for-outage.md)
 - [A host that had lost its lock could still store through a mapping](lost-lock-holder-stores.md)
 - [A lost lock discarded the stores of later opens](lost-lock-discards-later-stores.md)
+- [A read-only rule failed the reads of an open file](read-only-rule-fails-reads.md)
 - [Many waiters for one lock nearly stopped it](many-lock-waiters-stall.md)
 - [Nested shared locks stalled for ever longer behind a writer](nested-shared-locks-stall-behind-writer.md)
 - [Overlapping readers starved a write lock](readers-starve-write-lock.md)

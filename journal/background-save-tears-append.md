@@ -11,6 +11,12 @@ Marking the rest as the continuation of a large append was not built: in a strea
 
 **Test.** `client/background-save-tears-cached-append` saw 96 of 200 bytes before. The finder's two scripts pass.
 
+**A new bug**, found by the independent test of this fix: `fsync` took 5 s if no rest followed, as for a call that `RLIMIT_FSIZE` had shortened to a page boundary.
+An FSYNC, or a FLUSH of the same thread, now ends the wait (`client/whole-append-delays-fsync`).
+
+**An older one, still open**, from the same test: the kernel also ends a WRITE where the next page of the caller's buffer is not resident, at any offset. The mount does not expect a rest there,
+so another host's record landed inside 9 of 150 appends (`client/buffer-fault-splits-cached-append`, an expected failure). A fix must trace every cached append, and count its remaining bytes over several parts. It has not been tried.
+
 **What remains.** The request does not tell whether a second part follows, so for an untraced caller the wait would delay each `fsync` or `close` after an append that ends at a page boundary
 (`client/background-save-tears-untraced-append`, an expected failure). Delaying only the background saves for those callers was not tried.
 

@@ -11,5 +11,7 @@ and the save fails with `EIO`. Leaving out only those bytes would mix two values
 
 **What remains.** Without a fault, the other host's push writes the page back, so the store takes effect after that host's write. Both are unsaved until then, and no lock orders them.
 Preferring the write was not built: if it has preceded the store without a push, a successful `msync` would lose that store. A write of the baseline's own value is not recognized either.
+Nor is a truncate and an extension that leave that value, as the independent test of this fix found (`client/paused-store-survives-truncate`, an expected failure).
+The client learns of such a truncate only with unsaved writes. No fix has been tried.
 
 **Cost.** One more read for such a write-back. A store during the cutoff fails too, if it has followed the other host's write to the same bytes.
