@@ -43,7 +43,7 @@ func (m *Manager) isContended(entry *filestate.Entry, client clientstate.Key) bo
 	if file.AbsentWriter.Client != 0 && m.Sessions.HasClient(file.AbsentWriter.Client) {
 		m.recordContention(entry) // Only a write through the metadata server has a known range.
 	}
-	hasOtherWriter := !entry.ContentionTime.IsZero() && m.hasOtherWriter(entry, client) || m.hasExpiredWriter(entry)
+	hasOtherWriter := !entry.ContentionTime.IsZero() && (m.hasOtherWriter(entry, client) || m.mayWritePadding(entry, client)) || m.hasExpiredWriter(entry)
 	if layout := entry.Layouts[client]; layout != nil && layout.HasWrite {
 		return false
 	} else if entry.Barrier.IndirectGrants[client] != nil {

@@ -50,6 +50,7 @@ func (m *Manager) endUnguardedGrant(entry *filestate.Entry) {
 
 // RecordLockGrant implements openstate.DataObserver.
 func (m *Manager) RecordLockGrant(client clientstate.Key, file object.FileID, isExclusive bool) {
+	m.paddedWrites.Delete(layoutKey{client: client, file: file})
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return

@@ -90,6 +90,8 @@ type Manager struct {
 	staleLayoutCount atomic.Int64
 	// unreclaimedGrants maps the object.Epoch of a stored intent to the time.Time of its recordUnreclaimedGrant.
 	unreclaimedGrants sync.Map
+	// paddedWrites maps a layoutKey to the *paddedWrite that was refused last.
+	paddedWrites sync.Map
 	// undecidedClientCount is the number of clients whose stored intents lack a verdict.
 	undecidedClientCount atomic.Int64
 	// readRotation spreads the first readers of files over the mirrors.

@@ -86,7 +86,18 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	if verdict == namecache.VerdictUnknown && isUnlinked {
 		return true
 	}
-	return verdict == namecache.VerdictRefuse || !attempt.IsUnnamed && o.isCachedPathStale(inode.Parent, namecache.RefusalByHandle)
+	if verdict == namecache.VerdictRefuse || !attempt.IsUnnamed && o.isCachedPathStale(inode.Parent, namecache.RefusalByHandle) {
+		return true
+	}
+	// A file with a history of names may need every refusal that a call survives.
+	return verdict == namecache.VerdictUnknown && attempt.IsWrite && heldAccess == openstate.ShareRead && o.refuseOutdatedPages(inode.ID)
+}
+
+// refuseOutdatedPages reports whether an OPEN for writing by filehandle must be refused, so that the host discards its pages of file.
+// Beside a reader, that OPEN already counts as a writer, for which Linux keeps them. Its repetition by name does not.
+func (o *opening) refuseOutdatedPages(file object.FileID) bool {
+	// The host may have accepted the current change attribute beside an earlier writer.
+	return o.isSystemCall() && o.opens.RefuseWriterOnce(o.client, file) && o.incrementChange(file) == nil
 }
 
 // isLinuxTruncateByName reports whether a SETATTR with mask comes from O_TRUNC or truncate. That of ftruncate also has the mtime.

@@ -1,6 +1,8 @@
 package openstate
 
 import (
+	"cmp"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -28,6 +30,18 @@ func (t *Table) MayHaveOutdatedPages(client clientstate.Key, id object.FileID) (
 
 func (f *file) mayHaveOutdatedPages(h *holder) bool {
 	return h.getAccess() != 0 && (h.writers == nil || *h.writers != writerSnapshot{generation: f.writerGeneration})
+}
+
+// RefuseWriterOnce reports whether another client is known to have had a file open for writing since client, which
+// only reads it, has opened it or was last refused. It returns false until an OPEN for writing has followed a refusal.
+func (t *Table) RefuseWriterOnce(client clientstate.Key, id object.FileID) (isRefused bool) {
+	t.visitHolder(client, id, func(f *file, h *holder) {
+		writers := cmp.Or(h.refusedWriters, h.writers)
+		if isRefused = !h.awaitsRepetition && writers != nil && *writers != (writerSnapshot{generation: f.writerGeneration}); isRefused {
+			h.refusedWriters, h.awaitsRepetition = new(f.snapshotWriters(nil)), true
+		}
+	})
+	return isRefused
 }
 
 // SetOwnSize records that client has given a file its size, or has discarded its cached pages at that size.

@@ -158,6 +158,10 @@ type holder struct {
 	ownSize uint64
 	// writers is from the client's first open, and stays current through its own opens. It is nil if that open was restored.
 	writers *writerSnapshot
+	// refusedWriters is writers as of the latest refusal by RefuseWriterOnce, or nil.
+	refusedWriters *writerSnapshot
+	// awaitsRepetition means that no OPEN for writing has followed that refusal.
+	awaitsRepetition bool
 	// unlinkRemovalCount is the file's NameRemovalCount after the client has removed its last name, or zero.
 	unlinkRemovalCount uint32
 	// revealed is the newest size that the client has received.

@@ -19,10 +19,15 @@ type Write struct {
 	OwnSize uint64
 }
 
+// MayBeCached reports whether a host's next append can have padding. The arguments are those of Write.
+func MayBeCached(fileSize, ownSize uint64) bool {
+	return ownSize < fileSize && fileSize%minPageSize != 0
+}
+
 // MayHavePadding reports whether the stored bytes are needed for ErasesAppend.
 func (w Write) MayHavePadding() bool {
 	extendsFile := w.Offset < w.FileSize && w.FileSize < w.Offset+uint64(len(w.Data))
-	return extendsFile && w.OwnSize < w.FileSize && w.Offset%minPageSize == 0 && w.FileSize%minPageSize != 0 && w.Data[w.FileSize-w.Offset-1] == 0
+	return extendsFile && MayBeCached(w.FileSize, w.OwnSize) && w.Offset%minPageSize == 0 && w.Data[w.FileSize-w.Offset-1] == 0
 }
 
 // ErasesAppend requires MayHavePadding. stored is the file's content from Offset to FileSize.
