@@ -82,6 +82,11 @@ func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, of
 	if err != nil || !isAtTruncatedEnd && offset >= fileSize {
 		return err
 	}
+	// The refusal ends this call, which holds the inode's lock. That replaces the child of confirmAppendOffset, which may have no path.
+	p := &open.node.pages
+	p.mutex.Lock()
+	p.sizes.minAppendOffset = p.sizes.min
+	p.mutex.Unlock()
 	if open.refusalTime.CompareAndSwap(0, time.Now().UnixNano()) {
 		fs.logger.Warn("interrupting a write over another host's concurrent one, because the mount cannot trace whether it has RWF_APPEND",
 			"file", open.node.id, "offset", offset)
