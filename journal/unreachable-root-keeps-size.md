@@ -16,7 +16,9 @@ An unprivileged one remembers the failure, drops all pages at a push, and lets t
 
 **Tests.** `client/unreachable-root-keeps-truncated-size` and `client/denied-root-keeps-truncated-size` each had six wrong results of nine before. The second mount also worked on Linux 6.1.
 
-**What remains.** Without a child, nothing confirms that the kernel has applied such a reply, which a concurrent change of the file can void. The finder also saw an untraced `pwrite` there get `EINTR` at each repetition.
-That was not examined.
+**What remains.** Without a child, nothing confirms that the kernel has applied such a reply, which a concurrent change of the file can void.
+
+**A second bug** on such a mount: an untraced `pwrite` into another host's extension got `EINTR` at each repetition, because only a child narrowed the possible offsets of an append.
+The refused WRITE holds the inode's lock too, and now does that itself (`client/denied-root-repeats-eintr`, which failed before).
 
 **Cost.** On an unprivileged mount, another host's truncate of a file that is only mapped needs one more call of a child.
