@@ -16,12 +16,12 @@ no change of a stored format.
 existing directory would refuse the most common restore. Ending a series at every write would split an `rm -r` of a running
 job's tree. Without the order of creation, `echo >a; echo >b; rm a` looks exactly like a commit.
 
-**Limit.** The signs are evidence, not proof. A journal with an unrelated name returned if its database was deleted within 3 s of the commit, because an `rm -r` during the transaction sends
-the same requests, and the journal must then return. Now it is held back and the command fails, if it was written just before the database and removed before it
-(`user/trash-restores-journal-of-deleted-database`). A wrongly held file is always listed.
+**Limit.** The signs are evidence, not proof. A journal with an unrelated name returns if its database was deleted within 3 s of the
+commit and not written in between. No rule can tell that from an `rm -r` during the transaction, after which the journal must return:
+the server receives the same requests (`user/trash-restores-journal-of-deleted-database`, an expected failure). A wrongly held file is always listed.
 
-A journal that was idle for over 3 s still returns (`user/trash-restores-idle-journal-of-deleted-database`, an expected failure). Its requests are those of every old output that an `rm -r` removes
-before a running job's log. The rule without that condition failed the case "tree of a running job", and so would fail the most common restore.
+**Tried and undone.** A rule held back a file that had just been written, if an older file beside it was written next and removed after it. That script passed. But the independent test of the rule showed
+that a job's last outputs beside its log have the same order: of four files, only the log returned. That is plain use, and worse than the bug.
 
 **Cost.** One listing of each directory that receives files, which is held in memory.
 

@@ -179,8 +179,7 @@ func (d *workingFileDetector) findReasonInTrash(entry admin.TrashEntry) string {
 			return fmt.Sprintf("it is named after %q, which was in use at its removal", otherName)
 		}
 	}
-	// A file that was deleted at once may have been in the middle of its update, and then needs entry. It
-	// can also have committed, so entry stays if it has the order of a journal: both were written just before.
+	// A file that was deleted at once may have been in the middle of its update, and then needs entry.
 	if dependents := selectDependents(d.oldestFilesByDirectory[directory], entry, entry.DeletionTime); len(dependents) > 0 {
 		return dependents[0].describeDependence()
 	}
@@ -188,8 +187,7 @@ func (d *workingFileDetector) findReasonInTrash(entry admin.TrashEntry) string {
 		if other.modifyTime > entry.DeletionTime {
 			break
 		}
-		mayHaveCommitted := isShortLived(entry) && other.modifyTime > entry.ModifyTime && other.deletionTime > entry.DeletionTime
-		if other.id < entry.FileID && (mayHaveCommitted || other.deletionTime > entry.DeletionTime+activityWindow) {
+		if other.id < entry.FileID && other.deletionTime > entry.DeletionTime+activityWindow {
 			return other.describeDependence()
 		}
 	}

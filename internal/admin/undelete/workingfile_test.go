@@ -72,8 +72,6 @@ func TestWorkingFilesStayInTheTrash(t *testing.T) {
 			[]testFile{{"data", 1, now, 0}, {"undo", 1, earlier, now + 10}}, nil},
 		"journal of a database that was deleted just after the commit": {
 			[]testFile{{"a.db", 1, now + 5, now + 20}, {"a.db-wal", 1, earlier, now + 10}}, []string{"a.db"}},
-		"journal with an unrelated name, whose database was deleted just after the commit": {
-			[]testFile{{"data", 1, now + 5, now + 20}, {"undo", 1, now, now + 10}}, []string{"data"}},
 		"journal of a slow commit": {
 			[]testFile{{"a.db", 1, now + 5, now + 40_000}, {"a.db-journal", 1, now, now + 30_000}}, []string{"a.db"}},
 		"lock of a deleted file": {
