@@ -67,7 +67,11 @@ the run is changing. A copy of 3,020 small files still saved all three of its ch
 Renaming a directory changes no ctime below it. The listings therefore compare every file of a directory whose inode is not the one that the run has inspected or created. After a killed or failed run, the
 next one compares each subtree whose root and parent both have a ctime after the last check, as it did after a complete one. `operator/replicate-misses-swapped-subdirectories` failed for both cases before.
 
-**Cost.** The listings take up to a tenth of the run's time, beside the copies. A run that is killed before its first checkpoint or after its last copy makes the next one read the subtrees that it has changed.
+**Cost.** The listings take up to a tenth of the run's time, beside the copies. A run that is killed before its first checkpoint, during one, after a canceled one or after its last copy makes
+the next one read the subtrees that it has changed.
+
+**A regression, found by the independent test of this fix.** The removal of one name gave an outdated file a new ctime, and its difference canceled every checkpoint until it was replaced. A checkpoint
+now accepts a file that equals an earlier state at its path (`operator/linked-file-cancels-replica-checkpoints`).
 
 ## A change beside the run's own
 

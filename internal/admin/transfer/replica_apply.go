@@ -28,6 +28,8 @@ type replicaUpdate struct {
 	// hasUnknownAttributes means that only its ctime may show that a target differs from its source.
 	hasUnknownAttributes atomic.Bool
 	checkedVersions
+	// outdatedVersions has the results of equalsEarlierState.
+	outdatedVersions checkedVersions
 }
 
 // Apply makes the destination equal to the source, durably. As Copy does, it continues after a path has failed, and counts that in the Summary.

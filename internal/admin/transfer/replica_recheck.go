@@ -93,12 +93,26 @@ func (p *ReplicaPlan) verifyCheckpoint(ctx context.Context, u *replicaUpdate) (v
 			if file.getIdentity().ChangeTime >= verifiedTime {
 				return true
 			} else if !strings.HasPrefix(file.info.Name(), temporaryPrefix) {
-				return false
+				return p.equalsEarlierState(ctx, u, file, node.source.path.Join(file.info.Name()).String())
 			}
 			source, err := statTarget(ctx, node.source.getLocation().appendPath("/"+file.info.Name()), false)
 			return err == nil && source.info == nil
 		}, cancel)
 	})
+}
+
+// equalsEarlierState recognizes an outdated file whose ctime the update has changed through another of its names.
+// The next update replaces it, so it permits a checkpoint, but it is no checked version for the last listing.
+func (p *ReplicaPlan) equalsEarlierState(ctx context.Context, u *replicaUpdate, file entry, filePath string) bool {
+	if change := p.ChangeByPath[ComputePathDigest([]byte(filePath))]; change == nil {
+		return false
+	} else if !u.outdatedVersions.hasVersion(file) && !slices.ContainsFunc(change.OutdatedStates, func(index int) bool {
+		return p.compareWithSource(ctx, file, p.States[index].appendPath(filePath)) == nil
+	}) {
+		return false
+	}
+	u.outdatedVersions.addVersion(file)
+	return true
 }
 
 // listDirectories returns the directories that the source and the destination both have, once the update has created them.
