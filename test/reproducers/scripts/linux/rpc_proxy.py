@@ -8,6 +8,8 @@ LAST_FRAGMENT_FLAG = 1 << 31
 FAILED_TEST_STATEID = b"".join(word.to_bytes(4, "big") for word in (55, 0, 1, 10025))
 # The results of a PUTFH and a LAYOUTRETURN.
 ACCEPTED_LAYOUT_RETURN = b"".join(word.to_bytes(4, "big") for word in (22, 0, 51, 0))
+# The results of a PUTFH and an OPEN.
+ACCEPTED_OPEN = b"".join(word.to_bytes(4, "big") for word in (22, 0, 18, 0))
 
 
 def read_records(connection):
