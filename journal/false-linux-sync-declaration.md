@@ -44,3 +44,4 @@ A host is also forgotten with its client ID: at a restart of the host, its last 
 **Tests:** `linux/false-declaration-is-not-recognized` lost 9 of 10 files without the fix, and passed on Linux 6.1 and 6.12 with it. Its second host must stay direct.
 The three `linux/*-under-false-declaration-*` scripts use a new mount, and are expected failures. The one for exits passed 6 of 6 runs on a loaded machine, two of them without the fix.
 We infer that the write-back had preceded the restart. It now suspends the write-back. Each is repeated up to six times, until it meets its race.
+Under load, that one still missed the reclaim in 1 of 3 runs, so a proxy now holds it, and 4 of 4 runs met it. The one for flushes passed 1 of 5 runs, and now suspends the write-back too.

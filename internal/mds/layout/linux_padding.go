@@ -15,15 +15,23 @@ import (
 )
 
 // paddedWrite identifies a refused write. Linux repeats it if the reply is lost or canceled, when it no longer extends the file.
-type paddedWrite struct{ offset, dataHash uint64 }
-
-func describeWrite(offset uint64, data []byte) paddedWrite {
-	return paddedWrite{offset, xxh3.Hash(data)}
+type paddedWrite struct {
+	offset, dataHash uint64
+	// start and end are the indexes of the padding in the data.
+	start, end int
 }
 
-func (m *Manager) recordPaddedWrite(key layoutKey, write paddedWrite) {
-	m.paddedWrites.Store(key, &write)
-	time.AfterFunc(flushbarrier.WriteBackTimeout, func() { m.paddedWrites.CompareAndDelete(key, &write) })
+// refusePaddedWrite stores data without its padding, and then returns NFS4ERR_IO, after which Linux discards its pages.
+func (m *Manager) refusePaddedWrite(ctx context.Context, key layoutKey, write *paddedWrite, data []byte) error {
+	if err := m.storeData(ctx, key.client, key.file, write.offset, data[:write.start], false); err != nil {
+		return err
+	}
+	if err := m.storeData(ctx, key.client, key.file, write.offset+uint64(write.end), data[write.end:], false); err != nil {
+		return err
+	}
+	m.opens.SetOwnSize(key.client, key.file, write.offset+uint64(len(data)))
+	m.Logger.Warn("refused zeros of a Linux host that would erase another client's append", "file", key.file, "client", key.client, "offset", write.offset)
+	return nfs4.ErrIO
 }
 
 // mayWritePadding reports whether the last page of a contended file can be outdated on the Linux host client. It unlocks entry meanwhile.
@@ -35,14 +43,16 @@ func (m *Manager) mayWritePadding(entry *filestate.Entry, client clientstate.Key
 	return err == nil && m.awaitOpens() && padding.MayBeCached(inode.Size, m.opens.GetOwnSize(client, file))
 }
 
-// writeUnlessPadded is storeData, but returns NFS4ERR_IO for a Linux host's write whose padding would erase another client's append.
-// Linux then discards its pages. The bytes beyond the size are stored, because they are new whatever has caused the zeros.
+// writeUnlessPadded is storeData, but refuses a Linux host's write whose padding would erase another client's append.
 func (m *Manager) writeUnlessPadded(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte, isUnstable bool) error {
 	if !m.awaitOpens() {
 		return nfs4.ErrDelay
 	}
-	if refused, isFound := m.paddedWrites.Load(layoutKey{client: client, file: file}); isFound && *refused.(*paddedWrite) == describeWrite(offset, data) {
-		return nfs4.ErrIO
+	key := layoutKey{client: client, file: file}
+	if value, isFound := m.paddedWrites.Load(key); isFound {
+		if refused := value.(*paddedWrite); refused.offset == offset && refused.dataHash == xxh3.Hash(data) {
+			return m.refusePaddedWrite(ctx, key, refused, data)
+		}
 	}
 	write := padding.Write{Offset: offset, Data: data, OwnSize: m.opens.GetOwnSize(client, file)}
 	write.FileSize, _ = m.getContiguousSize(client, file)
@@ -53,14 +63,15 @@ func (m *Manager) writeUnlessPadded(ctx context.Context, client clientstate.Key,
 		if err != nil {
 			return err
 		}
-		if uint64(len(stored)) == storedLength && write.ErasesAppend(stored) {
-			m.recordPaddedWrite(layoutKey{client: client, file: file}, describeWrite(offset, data))
-			err := m.storeData(ctx, client, file, write.FileSize, data[storedLength:], false)
-			m.Logger.Warn("refused zeros of a Linux host that would erase another client's append", "file", file, "client", client, "size", write.FileSize, "error", err)
-			if err == nil {
-				m.opens.SetOwnSize(client, file, endOffset)
-			}
-			return nfs4.ErrIO
+		// A shorter result follows a concurrent truncate.
+		if uint64(len(stored)) < storedLength {
+			return nfs4.ErrDelay
+		}
+		if start, isFound := write.FindPadding(stored); isFound {
+			refused := &paddedWrite{offset: offset, dataHash: xxh3.Hash(data), start: start, end: len(stored)}
+			m.paddedWrites.Store(key, refused)
+			time.AfterFunc(flushbarrier.WriteBackTimeout, func() { m.paddedWrites.CompareAndDelete(key, refused) })
+			return m.refusePaddedWrite(ctx, key, refused, data)
 		}
 	}
 	err := m.storeData(ctx, client, file, offset, data, isUnstable)

@@ -7,17 +7,26 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// GetOwnSize returns padding.Write.OwnSize for client. It is zero after a restart.
+// GetOwnSize returns padding.Write.OwnSize for client. It is object.MaxLength unless another client is known to have been a writer.
 func (t *Table) GetOwnSize(client clientstate.Key, id object.FileID) (size uint64) {
-	t.visitHolder(client, id, func(_ *file, h *holder) { size = h.ownSize })
+	size = object.MaxLength
+	t.visitHolder(client, id, func(f *file, h *holder) {
+		switch {
+		case !f.mayHaveOutdatedPages(h), h.writers == nil && f.writerGeneration == uint64(h.writerCount):
+		case h.ownSizeTruncate != f.beforeTruncate.Load():
+			size = 0
+		default:
+			size = h.ownSize
+		}
+	})
 	return size
 }
 
 // InitializeOwnSize records the size in the reply to the OPEN of a system call. Only the first one makes Linux discard outdated pages.
 func (t *Table) InitializeOwnSize(client clientstate.Key, id object.FileID, size uint64) {
-	t.visitHolder(client, id, func(_ *file, h *holder) {
+	t.visitHolder(client, id, func(f *file, h *holder) {
 		if h.hasSingleOpen() {
-			h.ownSize, h.writers = size, new(h.opens[0].writers)
+			h.ownSize, h.ownSizeTruncate, h.writers = size, f.beforeTruncate.Load(), new(h.opens[0].writers)
 		}
 	})
 }
@@ -46,5 +55,5 @@ func (t *Table) RefuseWriterOnce(client clientstate.Key, id object.FileID) (isRe
 
 // SetOwnSize records that client has given a file its size, or has discarded its cached pages at that size.
 func (t *Table) SetOwnSize(client clientstate.Key, id object.FileID, size uint64) {
-	t.visitHolder(client, id, func(_ *file, h *holder) { h.ownSize = size })
+	t.visitHolder(client, id, func(f *file, h *holder) { h.ownSize, h.ownSizeTruncate = size, f.beforeTruncate.Load() })
 }

@@ -154,8 +154,9 @@ type holder struct {
 	relay    relayState
 	// knownChange is a change attribute up to which the client has seen or caused every change, or zero.
 	knownChange uint64
-	// ownSize is the result of GetOwnSize.
-	ownSize uint64
+	// ownSize is the size from SetOwnSize. It holds for as long as the file's beforeTruncate equals ownSizeTruncate.
+	ownSize         uint64
+	ownSizeTruncate *sizerefresh.Version
 	// writers is from the client's first open, and stays current through its own opens. It is nil if that open was restored.
 	writers *writerSnapshot
 	// refusedWriters is writers as of the latest refusal by RefuseWriterOnce, or nil.

@@ -24,21 +24,21 @@ func MayBeCached(fileSize, ownSize uint64) bool {
 	return ownSize < fileSize && fileSize%minPageSize != 0
 }
 
-// MayHavePadding reports whether the stored bytes are needed for ErasesAppend.
+// MayHavePadding reports whether the stored bytes are needed for FindPadding.
 func (w Write) MayHavePadding() bool {
 	extendsFile := w.Offset < w.FileSize && w.FileSize < w.Offset+uint64(len(w.Data))
 	return extendsFile && MayBeCached(w.FileSize, w.OwnSize) && w.Offset%minPageSize == 0 && w.Data[w.FileSize-w.Offset-1] == 0
 }
 
-// ErasesAppend requires MayHavePadding. stored is the file's content from Offset to FileSize.
-// It reports whether the write changes the bytes beyond OwnSize only by replacing their end with zeros.
-func (w Write) ErasesAppend(stored []byte) bool {
+// FindPadding requires MayHavePadding. stored is the file's content from Offset to FileSize.
+// It reports whether the write changes the bytes beyond OwnSize only by replacing their end with zeros, from the index start of Data on.
+func (w Write) FindPadding(stored []byte) (start int, isFound bool) {
 	ownLength := int(max(w.OwnSize, w.Offset) - w.Offset)
 	zeroStart := len(bytes.TrimRight(w.Data[:len(stored)], "\x00"))
 	erasedStart := len(stored) - len(bytes.TrimLeft(stored[zeroStart:], "\x00"))
 	// A cached page has at least one byte of the file, so its padding cannot begin at Offset.
 	if erasedStart == len(stored) || erasedStart < max(ownLength, 1) {
-		return false
+		return 0, false
 	}
-	return bytes.Equal(w.Data[ownLength:erasedStart], stored[ownLength:erasedStart])
+	return erasedStart, bytes.Equal(w.Data[ownLength:erasedStart], stored[ownLength:erasedStart])
 }

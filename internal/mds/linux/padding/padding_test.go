@@ -29,12 +29,17 @@ func TestOnlyZerosOverAnotherClientsAppendArePadding(t *testing.T) {
 		{"write that is not extended", 1, 5, "own1\x00\x00\x00\x00new", false},
 	} {
 		write := Write{Offset: testCase.offset, Data: []byte(testCase.data), FileSize: testCase.offset + uint64(len(stored)), OwnSize: testCase.ownSize}
-		require.Equal(t, testCase.isExpected, write.MayHavePadding() && write.ErasesAppend([]byte(stored)), testCase.name)
+		isFound := write.MayHavePadding()
+		if isFound {
+			_, isFound = write.FindPadding([]byte(stored))
+		}
+		require.Equal(t, testCase.isExpected, isFound, testCase.name)
 	}
 }
 
 func TestStoredZerosAreNotErased(t *testing.T) {
 	write := Write{Data: []byte("own\x00\x00new"), FileSize: 5, OwnSize: 3}
 	require.True(t, write.MayHavePadding())
-	require.False(t, write.ErasesAppend([]byte("own\x00\x00")))
+	_, isFound := write.FindPadding([]byte("own\x00\x00"))
+	require.False(t, isFound)
 }
