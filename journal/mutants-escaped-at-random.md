@@ -24,5 +24,6 @@ That mutant revokes a writer that still has its layout, and reserves it no grant
 | The 13 of `test/promises`, three of the write-back and that of the benchmark | 6 | 34 s |
 | The 14 of the cache's simulation, the four of the flush barrier, and four others | 5 | 95 s |
 | The cache's seven on a cluster, after their fix, with 14 clusters at a time | 10 | 96 s |
+| Ten of the races and eight of TLS | 4 | 183 s |
 
-The simulations have fixed seeds, so their mutants do not depend on timing. The others were only read. Of those, "forget a revocation at a restart" needs the test's kill within 5 s of the revocation.
+The simulations have fixed seeds, so their mutants do not depend on timing. "Forget a revocation at a restart" needs the test's kill within 5 s of the revocation.

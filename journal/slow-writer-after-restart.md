@@ -28,3 +28,6 @@ With the script bound to two cores beside 16 busy loops, 109, 1,501 and 1,145 of
 **Result.** In three runs under that load, 1, 0 and 1 writers failed, with calls of up to 46 s. Both runs with a failure had timeouts that had used up the 20 s by which messages extend them.
 That is the [limit for a stalled client](slow-client-loses-writes.md#what-remains), which keeps one that cannot receive from blocking a file. The second also had 11 expiries after 3 s, so its cause is not certain:
 a commit ends the statement, although it may cover only some of the writes.
+
+That second cause [has since been fixed](saved-writer-blocks-file.md). The script then passed 8 of 8 runs under that load, with calls of up to 37 s. But it also passed 4 of 4 with the earlier servers,
+so the gain is not shown. The limit of 20 s remains. Raising it was rejected, because a client that never asks for its reserved grant would block the file for as long.
