@@ -13,3 +13,11 @@ now waits until `explain` shows each file as clean on two other servers, and the
 could learn of that sync meanwhile, so the copies were a real rollback. The test now stops the witnesses at the instant of the copy.
 
 **`TestNewClusterFormsOnlyWithAllMembers`** read a member's reason after a fixed time, before it had reached its peer. It now waits for that reason, and only then requires that no member leads.
+
+Three scripts failed once each at a load average of 300 on 32 cores:
+
+| Script | Cause | Change |
+|---|---|---|
+| `mds/leader-shutdown-hangs-without-member` | During a long election, a member answers `status` with the leader 0. | It asks again, within the same 20 s. |
+| `operator/resumed-trash-restore-omits-linked-symlink` | The removal of its setup took over 60 s. | The setup has 240 s. |
+| `availability/lock-starvation` | All four processes waited for about 2 s, which was its limit. | Such a wait fails only if the others got the lock over six times, or after 15 s. On 035220a it fails with 35 to 159 such grants. |
