@@ -34,7 +34,8 @@ No reply to that WRITE is right without an error. A program that calls `pwrite` 
 
 **Cost.** Such an append reports `EIO`. Without `sync`, Linux repeats that error at each `close` of the file until a process calls `fsync`. Under an indirect layout, the writes until its recall fail too, and are not stored.
 A program that does write such zeros gets `EIO`, also for an equal retry within those 80 s. An extending WRITE whose byte at the former end is zero can cost one read.
-A refused OPEN costs a round trip and a commit, and `/proc` then shows the reader's file as deleted.
+A refused OPEN costs a round trip and a commit, and unhashes the dentry: `/proc` shows the reader's file as deleted, a mount on that file is detached, and a bind mount of it cannot be bound again.
+The independent test found that regression (`linux/open-beside-reader-marks-file-deleted`). It was accepted, because the refusal prevents a silent loss of saved data. That test also found that a denied open took the one refusal, which is fixed.
 
 ## What remains
 

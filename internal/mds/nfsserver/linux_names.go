@@ -90,14 +90,14 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 		return true
 	}
 	// A file with a history of names may need every refusal that a call survives.
-	return verdict == namecache.VerdictUnknown && attempt.IsWrite && heldAccess == openstate.ShareRead && o.refuseOutdatedPages(inode.ID)
+	return verdict == namecache.VerdictUnknown && attempt.IsWrite && heldAccess == openstate.ShareRead && o.refuseOutdatedPages(inode)
 }
 
-// refuseOutdatedPages reports whether an OPEN for writing by filehandle must be refused, so that the host discards its pages of file.
+// refuseOutdatedPages reports whether an OPEN for writing by filehandle must be refused, so that the host discards its pages of inode.
 // Beside a reader, that OPEN already counts as a writer, for which Linux keeps them. Its repetition by name does not.
-func (o *opening) refuseOutdatedPages(file object.FileID) bool {
-	// The host may have accepted the current change attribute beside an earlier writer.
-	return o.isSystemCall() && o.opens.RefuseWriterOnce(o.client, file) && o.incrementChange(file) == nil
+func (o *opening) refuseOutdatedPages(inode *namespace.Inode) bool {
+	// A denied open discards nothing. The host may have accepted the current change attribute beside an earlier writer.
+	return o.isSystemCall() && o.checkOpenable(inode) == nil && o.opens.RefuseWriterOnce(o.client, inode.ID) && o.incrementChange(inode.ID) == nil
 }
 
 // isLinuxTruncateByName reports whether a SETATTR with mask comes from O_TRUNC or truncate. That of ftruncate also has the mtime.
