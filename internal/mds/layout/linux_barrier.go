@@ -189,8 +189,8 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 			entry.File.EndExtendedHold()
 			m.Scheduler.Schedule(entry)
 		}
-		// A snapshot that is being created recognizes written files by their mtime.
-		if !scope.keepsContent || m.capture.Load() != nil {
+		// A snapshot that is being created recognizes written files by their mtime, and takes the times of each clone until it is ready.
+		if !scope.keepsContent || m.capture.Load() != nil || m.Namespace.IsCreatingSnapshot() {
 			if err := m.checkContentUnshared(entry, waiter, &cloneWait); err != nil {
 				return err
 			}

@@ -154,6 +154,9 @@ func (t *transaction) checkSnapshotRoot(directory *Inode) error {
 	return nil
 }
 
+// IsCreatingSnapshot reports whether any snapshot is between BeginSnapshot and FinishSnapshot.
+func (n *Namespace) IsCreatingSnapshot() bool { return n.snapshots.Load().findCreating() != nil }
+
 // IsBeingCreated reports whether snapshot id is between BeginSnapshot and FinishSnapshot.
 func (n *Namespace) IsBeingCreated(id SnapshotID) bool {
 	creating := n.snapshots.Load().findCreating()
