@@ -51,7 +51,35 @@ func (m *Manager) readAroundDamage(ctx context.Context, entry *filestate.Entry, 
 	m.Files.Suspend(entry)
 	err = m.readBlocks(ctx, mirrors, offset, data)
 	m.Files.Resume(entry)
-	if len(mirrors) == 0 || entry.InvalidationCount != invalidationCount || errors.Is(err, nfs4.ErrIO) && mayHeal {
+	if len(mirrors) == 0 || entry.InvalidationCount != invalidationCount {
+		return nfs4.ErrDelay
+	} else if errors.Is(err, nfs4.ErrIO) && mayHeal {
+		return errHealingPending
+	}
+	return err
+}
+
+// errHealingPending means that a block is damaged on all readable mirrors, but a repair may still recover it.
+var errHealingPending = errors.New("the repair may still recover a damaged block")
+
+// readAfterHealing calls read, and once more after a running repair if the result is errHealingPending. Only entry records that
+// a repair has failed to heal a block. It can leave memory between two requests, each of which would then start another repair.
+func (m *Manager) readAfterHealing(ctx context.Context, entry *filestate.Entry, read func(*filestate.Entry) error) error {
+	err := read(entry)
+	if !errors.Is(err, errHealingPending) {
+		return err
+	}
+	if err := m.retryUntilAvailable(ctx, entry, func() error {
+		if !entry.File.MayHealDamage() {
+			return nil
+		} else if entry.Driver != nil {
+			return recovery.ErrMustWait
+		}
+		return nfs4.ErrDelay
+	}, nil); err != nil {
+		return err
+	}
+	if err = read(entry); errors.Is(err, errHealingPending) {
 		return nfs4.ErrDelay
 	}
 	return err

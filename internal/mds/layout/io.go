@@ -34,11 +34,11 @@ func (m *Manager) Read(ctx context.Context, client clientstate.Key, file object.
 		return m.readSnapshotFile(ctx, client, file, offset, buffer)
 	}
 	count := uint64(len(buffer))
-	clear(buffer) // A file without mirrors, or a hole between surviving ranges, fills nothing.
-	var locations []recovery.Location
-	var mirrors []mirrorio.Mirror
 	var salvage recovery.Salvage
-	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
+	read := func(entry *filestate.Entry) error {
+		clear(buffer) // A file without mirrors, or a hole between surviving ranges, fills nothing.
+		var locations []recovery.Location
+		var mirrors []mirrorio.Mirror
 		if inode, err := m.Namespace.GetInode(file); err == nil && offset+count >= inode.Size {
 			if _, err := m.refreshInode(ctx, entry, client); err != nil {
 				return err
@@ -64,7 +64,8 @@ func (m *Manager) Read(ctx context.Context, client clientstate.Key, file object.
 			return err
 		}
 		return m.readMirrors(ctx, entry, locations, mirrors, offset, data)
-	})
+	}
+	err = m.UpdateFile(file, func(entry *filestate.Entry) error { return m.readAfterHealing(ctx, entry, read) })
 	if errors.Is(err, recovery.ErrOnlyRangesSurvive) {
 		err = m.readSurvivingRanges(ctx, salvage, offset, data)
 	}
