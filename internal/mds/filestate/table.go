@@ -33,6 +33,9 @@ type Entry struct {
 	ChangeCoverage ChangeCoverage
 	// Driver wakes the goroutine that runs the file's plan, or is nil; package repair maintains it.
 	Driver chan struct{}
+	// HasUndecidedClone means that an unfinished clone for snapshots was made while the mirrors could differ in unsaved writes.
+	// The snapshots will have its version, which the file's own repair may not choose. Package layout maintains it.
+	HasUndecidedClone bool
 
 	id    object.FileID
 	mutex sync.Mutex

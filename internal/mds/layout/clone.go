@@ -34,6 +34,8 @@ type fileClone struct {
 	// onProgress, unless it is nil, is called when the second copy has grown beyond copiedBlockCount.
 	onProgress       func()
 	copiedBlockCount uint64
+	// onClone, unless it is nil, is called with the locked source before its objects are cloned.
+	onClone func(source *filestate.Entry)
 	// isFinal means that the source may have changed, so that no new clone can replace this one.
 	isFinal bool
 	// isCopying means that the latest awaitRepairStep has ended with a repair that has not stalled.
@@ -223,6 +225,9 @@ func (c *fileClone) cloneObjects(ctx context.Context, source *filestate.Entry) e
 	}
 	ctx, cancel := context.WithTimeout(ctx, holdTimeout+time.Duration(c.sourceInode.GetSpaceUsed()/clonedBytesPerSecond)*time.Second)
 	defer cancel()
+	if c.onClone != nil {
+		c.onClone(source)
+	}
 	c.fences = c.plan.ListFences(c.staged)
 	c.results = c.Registry.FenceUntilDone(ctx, c.fences)
 	return nil

@@ -73,7 +73,7 @@ func (m *Manager) awaitDecidedContent(ctx context.Context, content object.FileID
 	var wait contentWait
 	return toStatus(m.UpdateFile(content, func(entry *filestate.Entry) error {
 		return m.retryUntilAvailable(ctx, entry, func() error {
-			if !entry.File.MayChangeInRepair() {
+			if !entry.File.MayChangeInRepair() && !entry.HasUndecidedClone {
 				return checkVerification(entry)
 			}
 			switch err := m.requestContentClone(content, &wait); {
@@ -137,6 +137,7 @@ func (m *Manager) cloneForSnapshots(file object.FileID, isForChange bool) error 
 		m.awaitedCloneByFile.Store(file, dataClone)
 		defer m.awaitedCloneByFile.Delete(file)
 	}
+	defer m.trackUndecidedClone(dataClone)()
 	if err = dataClone.copyContent(m.ctx); err == nil {
 		err = m.awaitSecondCopy(clone, dataClone)
 	} else if errors.Is(err, recovery.ErrCloneFailed) {
@@ -149,6 +150,25 @@ func (m *Manager) cloneForSnapshots(file object.FileID, isForChange bool) error 
 		return nil
 	}
 	return err
+}
+
+// trackUndecidedClone maintains Entry.HasUndecidedClone for the source of clone, until the caller calls endTracking.
+func (m *Manager) trackUndecidedClone(clone *fileClone) (endTracking func()) {
+	var pinned *filestate.Entry
+	clone.onClone = func(source *filestate.Entry) {
+		if source.File.MayChangeInRepair() || source.File.AwaitsVerification() {
+			source.HasUndecidedClone, pinned = true, source
+			m.Files.Pin(source)
+		}
+	}
+	return func() {
+		if pinned != nil {
+			m.Files.Resume(pinned)
+			pinned.HasUndecidedClone = false
+			pinned.WakeWaiters()
+			m.Files.Unlock(pinned)
+		}
+	}
 }
 
 // awaitSecondCopy returns nil once the source of clone may change. A ready snapshot has the mirrors of that source until the clone has two
