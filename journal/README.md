@@ -77,6 +77,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A new MDS could not clone on data servers of the fourth release](new-mds-blocks-snapshot-writes.md)
 - [A block that is damaged on every mirror left the file with one usable mirror](shared-damage-leaves-one-mirror.md)
 - [The queue was empty before its last repair was in the log](idle-before-last-repair.md)
+- [A read of a block that no repair could heal never ended](read-of-damaged-block-never-ends.md)
+- [A refused write to a damaged block blocks later repairs](refused-write-to-damaged-block.md)
 
 </details>
 
@@ -742,6 +744,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [An update skips an unavailable file](update-skips-unavailable-file.md)
 - [A metadata restore gave content from before its backup](restore-gives-outdated-content.md)
 - [orphans extract failed when its handles expired](extraction-fails-for-expired-handles.md)
+- [A clone and a repair chose different versions of a file in a snapshot](clone-and-repair-change-snapshot.md)
+- [A snapshot took an mtime that was set after it began](snapshot-takes-later-mtime.md)
 
 </details>
 

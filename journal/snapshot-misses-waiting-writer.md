@@ -18,6 +18,7 @@
 - **Failed attempt:** looking for a queued writer, as above. It failed 3 of 10 runs, probably because a client is in no queue between two requests.
 - **Not built:** giving the clone to the later snapshots. That needs proof that the file has not changed since, also after the first snapshots have been deleted.
 - **Cost:** snapshots of that tree fail while such a copy needs over 30 s, as for any open file with one mirror. A clone without a target fails none.
+  With a copy of about a minute, a creation succeeded in 1 s before the fix, and the writer waited 112 s. Now the creation fails after 31 s, and the writer waits 63 s (one run each).
 - **Test:** `ds/later-snapshot-prolongs-wait-of-writer` failed 2 of 2 runs before, and passed 10 of 10 after.
 
 ## A writer in grace
