@@ -17,7 +17,7 @@ A direct host's first write descriptor is relayed if the host has the file open 
 The first version had neither that rule nor the memory of the refusal, and lost the record in 1 of 10 direct runs under load. Which of the two was missing there was not traced.
 
 **Regressions.** The independent test of this fix found four. The first version stored only the bytes beyond the end, and lost another process's overwrite in the same WRITE. It turned a delay of that store into `EIO`.
-And it refused a sole writer's own zeros after `fallocate` or an MDS restart, so another client must now be known to have been a writer. A truncate by another host had also hidden the padding.
+And it refused a sole writer's own zeros after `fallocate` or an MDS restart, so another client must now be known to have been a writer, and `fallocate` counts as the host's own extension. A truncate by another host had also hidden the padding.
 
 **Beside a mere reader** no error is needed. The OPEN for writing gets `NFS4ERR_STALE` once, and the change attribute is incremented. Linux repeats the OPEN by name, before it counts as a writer, and discards the pages.
 That also keeps another host's rewrite, whose loss a second independent test had found. It is omitted for a file with a [history of names](truncating-open-escapes-name-history.md), which may need every refusal that a call survives.

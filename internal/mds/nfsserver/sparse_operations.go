@@ -22,10 +22,17 @@ func (c *compound) allocateRange(args *nfs4.AllocateArgs) error {
 	case args.Offset > object.MaxLength || args.Length > object.MaxLength-args.Offset:
 		return nfs4.ErrFBig
 	}
-	return c.layouts.ExtendFile(c.ctx, c.client, file, args.Offset+args.Length, c.addReplayRecord, func(inode *namespace.Inode) error {
+	var previousSize uint64
+	endOffset := args.Offset + args.Length
+	err = c.layouts.ExtendFile(c.ctx, c.client, file, endOffset, c.addReplayRecord, func(inode *namespace.Inode) error {
+		previousSize = inode.Size
 		// As on a local disk, the times and the set-ID bits change even if the size does not.
 		return c.namespace.ApplyAttributes(c.credentials, inode, namespace.Attributes{IsTruncation: true, HasWriteOpen: true})
 	})
+	if err == nil && endOffset > previousSize && c.opens.GetOwnSize(c.client, file) >= previousSize {
+		c.opens.SetOwnSize(c.client, file, endOffset)
+	}
+	return err
 }
 
 func (c *compound) seekContent(args *nfs4.SeekArgs) (*nfs4.SeekResult, error) {
