@@ -11,3 +11,7 @@
 **Tests.** `TestCloseReleasesTheLeaseAtASlowServer` and `TestCloseReleasesTheLeaseAtARestartedServer` each failed 3 of 3 runs before.
 
 **Cost.** Beside a hung MDS, `Close` and an unmount take up to 9 s longer, and a command's exit up to 4 s.
+
+**Regression.** The independent test of this fix mounted again with the same `--client-name` while the first process's connection stalled. That process took its lost session for a restart, and its new
+session evicted the successor, whose job lost a lock and unsaved writes. Only a client with a generated name now recovers a session to end it. A named one leaves its record at a restarted MDS, as in
+the fourth release, until a client with that name connects or grace ends. `client/closing-mount-evicts-its-successor` failed 4 of 4 runs before.

@@ -63,6 +63,7 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 	if len(addresses) == 0 {
 		return nil, fmt.Errorf("dial mirrorfs: addresses is empty: %w", fs.ErrInvalid)
 	}
+	hasGeneratedName := options.Name == ""
 	options.setDefaults()
 	getTLSConfig, err := hostcert.LoadClientConfig(options.CertificateFile, options.Logger)
 	if err != nil {
@@ -90,6 +91,7 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		State:       stateHolder{c},
 		Logger:      options.Logger,
 	}
+	config.HasUniqueOwnerID = hasGeneratedName
 	config.GetTLSConfig = getTLSConfig
 	c.dataServers.SetTLSPolicy(mirrorio.TLSPolicy{GetConfig: getTLSConfig})
 	config.NotifyLock = c.notifyLock

@@ -26,7 +26,7 @@ const maxRenewalInterval = 5 * time.Second
 // ErrClosed is the result of requests that Close interrupted, and of later ones.
 var ErrClosed = errors.New("session is closed")
 
-// Config configures a Session. Only GetTLSConfig, InvalidateCache, HandlePushes, ExtendBatch, NotifyLock and HasUnsavedWrites are optional.
+// Config configures a Session. Only HasUniqueOwnerID, GetTLSConfig, InvalidateCache, HandlePushes, ExtendBatch, NotifyLock and HasUnsavedWrites are optional.
 type Config struct {
 	// Addresses are the members of one metadata server, as host:port.
 	Addresses   []string
@@ -35,6 +35,8 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	State       StateHolder
 	Logger      *slog.Logger
+	// HasUniqueOwnerID means that no later client can have OwnerID.
+	HasUniqueOwnerID bool
 	// GetTLSConfig makes every connection use TLS.
 	GetTLSConfig func() *tls.Config
 	// InvalidateCache applies invalidations, and returns the position to acknowledge.
