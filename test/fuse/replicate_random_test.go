@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -17,16 +18,21 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
-const labelXattrName = "user.label"
+const (
+	labelXattrName      = "user.label"
+	accessACLXattrName  = "system.posix_acl_access"
+	defaultACLXattrName = "system.posix_acl_default"
+)
 
-// describeFiles returns the type, attributes, content and first name of each file below root.
+// describeFiles returns the type, attributes, owner, ACLs, content and first name of each file below root.
 func describeFiles(t *testing.T, root string) map[string]string {
 	descriptionByPath, firstPathByInode := map[string]string{}, map[uint64]string{}
 	require.NoError(t, filepath.Walk(root, func(filePath string, info fs.FileInfo, err error) error {
 		if err != nil {
 			return err
 		}
-		relativePath, inode := strings.TrimPrefix(filePath, root), info.Sys().(*syscall.Stat_t).Ino
+		status := info.Sys().(*syscall.Stat_t)
+		relativePath, inode := strings.TrimPrefix(filePath, root), status.Ino
 		if _, exists := firstPathByInode[inode]; !exists {
 			firstPathByInode[inode] = relativePath
 		}
@@ -34,9 +40,14 @@ func describeFiles(t *testing.T, root string) map[string]string {
 		if info.Mode().IsRegular() {
 			content = readFile(t, filePath)
 		}
-		label := make([]byte, 16)
-		size, _ := unix.Lgetxattr(filePath, labelXattrName, label)
-		descriptionByPath[relativePath] = fmt.Sprintf("%v %d %q %q %s", info.Mode(), info.ModTime().UnixNano(), label[:max(size, 0)], content, firstPathByInode[inode])
+		var xattrs [][]byte
+		for _, name := range []string{labelXattrName, accessACLXattrName, defaultACLXattrName} {
+			value := make([]byte, 256)
+			size, _ := unix.Lgetxattr(filePath, name, value)
+			xattrs = append(xattrs, value[:max(size, 0)])
+		}
+		descriptionByPath[relativePath] = fmt.Sprintf("%v %d:%d %d %x %q %s",
+			info.Mode(), status.Uid, status.Gid, info.ModTime().UnixNano(), xattrs, content, firstPathByInode[inode])
 		return nil
 	}))
 	return descriptionByPath
@@ -71,7 +82,29 @@ func changeRandomFile(random *rand.Rand, root string) {
 	}
 }
 
+// changeRandomRights changes an ACL of one existing file in root or, as root, its user or group. The change may be refused.
+func changeRandomRights(random *rand.Rand, root string) {
+	var paths []string
+	_ = filepath.WalkDir(root, func(filePath string, _ fs.DirEntry, err error) error {
+		paths = append(paths, filePath)
+		return err
+	})
+	filePath, id := paths[random.IntN(len(paths))], 5000+random.IntN(3)
+	// With -n, a change of an entry leaves the mode as it was.
+	options := []string{fmt.Sprintf("-nmu:%d:%d", id, random.IntN(8)), fmt.Sprintf("-mg:%d:rx", id), fmt.Sprintf("-dmu:%d:rwx", id), "-b", "-k"}
+	switch index := random.IntN(len(options) + 2); {
+	case index < len(options):
+		_ = exec.Command("setfacl", "-P", options[index], filePath).Run()
+	case os.Geteuid() != 0:
+	case index == len(options):
+		_ = os.Lchown(filePath, id, -1)
+	default:
+		_ = os.Lchown(filePath, -1, id)
+	}
+}
+
 func TestEverySuccessfulReplicationLeavesAnEqualDestination(t *testing.T) {
+	requireTools(t, "setfacl", "getfacl")
 	for seed, kind := range []string{"directory", "cluster"} {
 		t.Run(kind, func(t *testing.T) {
 			random, c := rand.New(rand.NewPCG(uint64(seed), 1)), startCluster(t, clustertest.Options{MountCount: 1})
@@ -83,10 +116,15 @@ func TestEverySuccessfulReplicationLeavesAnEqualDestination(t *testing.T) {
 			runScriptIn(t, parent, "mkdir -p replica spare "+source+"/a/a "+source+"/b")
 			c.requireCommand(arguments...)
 			runScriptIn(t, parent, "cp -a replica image")
-			successCount, revertCount := 0, 0
+			// A separate generator keeps the sequence of the other changes and faults independent of the tree.
+			rightsRandom := rand.New(rand.NewPCG(uint64(seed), 2))
+			successCount, revertCount, aclCount := 0, 0, 0
 			for step := range 50 {
 				for range 8 {
 					changeRandomFile(random, source)
+				}
+				for range 2 {
+					changeRandomRights(rightsRandom, source)
 				}
 				fault := random.IntN(12)
 				switch fault {
@@ -106,6 +144,7 @@ func TestEverySuccessfulReplicationLeavesAnEqualDestination(t *testing.T) {
 					for range 4 {
 						changeRandomFile(random, parent+"/replica")
 					}
+					changeRandomRights(rightsRandom, parent+"/replica")
 				case 8:
 					runScriptIn(t, parent, "rm -r image; cp -a replica image")
 				case 9:
@@ -127,9 +166,11 @@ func TestEverySuccessfulReplicationLeavesAnEqualDestination(t *testing.T) {
 				}
 				require.Equal(t, describeFiles(t, source), describeFiles(t, parent+"/replica"), "step %d, fault %d", step, fault)
 				successCount++
+				aclCount += strings.Count(runScriptIn(t, parent, "getfacl -RPsn replica"), "mask::")
 			}
 			require.Positive(t, successCount)
 			require.Positive(t, revertCount)
+			require.Positive(t, aclCount)
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -82,4 +83,17 @@ func TestQuotaCountsWhatLinuxHasNotCommitted(t *testing.T) {
 	})
 	err := cluster.NewClient(client.Options{}).WriteFile(harness.NewContext(t), "/more", []byte("content"), 0o644)
 	require.ErrorIs(t, err, syscall.EDQUOT)
+}
+
+// This is an open issue, and the test requires its present result: quota set returns before the recall of an older layout has ended.
+func TestWriterWithOlderLayoutExceedsNewLimit(t *testing.T) {
+	t.Parallel()
+	const limit = 64 << 10
+	cluster := harness.Start(t, clustertest.Options{RecallTimeout: time.Hour})
+	file := cluster.NewScriptedClient("writer").OpenFile("output")
+	file.GetLayout()
+	runCommand(t, cluster, "quota", "set", "/", "--bytes", "64KiB")
+	file.SaveData(0, harness.GenerateData(1, 2*limit))
+	size, _ := file.GetContentAttributes()
+	require.EqualValues(t, 2*limit, size)
 }

@@ -102,6 +102,8 @@ type pendingDirectory struct {
 	components []string
 	// temporaries holds the temporary files of earlier copies. Only an update lists them.
 	temporaries temporaryTable
+	// extraneousTemporaries has the names of the temporary files that the source lacks, and that deleteExtraneous has kept.
+	extraneousTemporaries []string
 	// referenceCount counts the walk and the unfinished entries.
 	referenceCount atomic.Int64
 }
@@ -287,6 +289,9 @@ func (d *pendingDirectory) acquire() {
 // release finishes the directory with its last reference, and then releases its parent.
 func (c *copier) release(ctx context.Context, directory *pendingDirectory) {
 	for ; directory != nil && directory.referenceCount.Add(-1) == 0; directory = directory.parent {
+		if ctx.Err() == nil && !c.options.IsDryRun {
+			c.reportExtraneousTemporaries(ctx, directory)
+		}
 		// An interrupted copy leaves the directory writable for its resumption.
 		if c.setsAttributesOf(directory.target) && ctx.Err() == nil && !c.options.IsDryRun {
 			c.recordError(ctx, c.copyAttributes(ctx, directory.source, directory.target))

@@ -25,10 +25,26 @@ func (c *copier) deleteExtraneous(ctx context.Context, directory *pendingDirecto
 	}
 	directory.isDeletedByName, _, err = c.deleteEntries(ctx, target, directory.components, func(info fs.FileInfo) bool {
 		sourceType, exists := typeByName[info.Name()]
+		isTemporary := strings.HasPrefix(info.Name(), temporaryPrefix)
+		if isTemporary && !exists && !c.isExcluded(appendComponent(directory.components, info.Name()), info.IsDir()) {
+			directory.extraneousTemporaries = append(directory.extraneousTemporaries, info.Name())
+		}
 		// No copy would replace the target of a device or a socket. A concurrent copy may be writing a temporary file.
-		return exists && (sourceType.IsDir() == info.IsDir() || isDeviceOrSocket(sourceType)) || strings.HasPrefix(info.Name(), temporaryPrefix)
+		return exists && (sourceType.IsDir() == info.IsDir() || isDeviceOrSocket(sourceType)) || isTemporary
 	})
 	return err
+}
+
+// reportExtraneousTemporaries follows the copies into directory, which remove the temporary files of their own targets.
+// It records an error for each one that remains, because the directory then differs from its source.
+func (c *copier) reportExtraneousTemporaries(ctx context.Context, directory *pendingDirectory) {
+	for _, name := range directory.extraneousTemporaries {
+		temporary, err := statTarget(ctx, directory.target.join(name), false)
+		if err == nil && temporary.info != nil {
+			err = fmt.Errorf("%s is another copy's temporary file, which the source lacks; remove it unless that copy is still running", temporary.Path)
+		}
+		c.recordError(ctx, err)
+	}
 }
 
 // deleteEntries deletes the trees in directory that are neither kept nor excluded. It records the failures of those, and returns that of its listing.

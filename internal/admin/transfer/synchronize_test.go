@@ -84,9 +84,23 @@ func TestDryRunPlansWhatDeleteDoesAndChangesNothing(t *testing.T) {
 	}, plan)
 
 	options.IsDryRun = false
-	require.NoError(t, copyWithOptions(t, Local{}, options, "source/.", "target"))
+	require.ErrorContains(t, copyWithOptions(t, Local{}, options, "source/.", "target"), temporaryPrefix+"other is another copy's temporary file")
 	require.ElementsMatch(t, append(listFiles(t, "source", false), "logs", "logs/kept.log", temporaryPrefix+"other"), listFiles(t, "target", false))
 	require.Equal(t, []string{"kept"}, listFiles(t, "outside", false))
+}
+
+func TestDeleteSucceedsOnlyWithoutExtraneousTemporaryFile(t *testing.T) {
+	createFiles(t, "source/file", "target/file")
+	temporary := makeTemporaryLocation(Location{Path: "target/file"}).Path
+	require.NoError(t, os.WriteFile(temporary, nil, 0o600))
+	options := Options{IsRecursive: true, DeletesExtraneous: true}
+	require.ErrorContains(t, copyWithOptions(t, Local{}, options, "source/.", "target"), filepath.Base(temporary))
+	options.Exclusions = parseExclusions(t, temporaryPrefix+"*")
+	require.NoError(t, copyWithOptions(t, Local{}, options, "source/.", "target"))
+	require.FileExists(t, temporary)
+	options.Exclusions, options.ComparesContent = nil, true
+	require.NoError(t, copyWithOptions(t, Local{}, options, "source/.", "target"))
+	require.Equal(t, []string{"file"}, listFiles(t, "target", false))
 }
 
 // unlistableFileSystem fails each listing.

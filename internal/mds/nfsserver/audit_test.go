@@ -37,3 +37,19 @@ func TestAllocationWithoutOpenIsAuditedUnderEveryName(t *testing.T) {
 	}
 	require.Equal(t, 3, countWrites("/unrelated"), "only the entries that cannot list all names concern every path")
 }
+
+func TestCloneWithoutOpenIsAuditedForBothFiles(t *testing.T) {
+	s := newTestServer(t)
+	s.fake.acceptsCopies = true
+	client := s.connect("client")
+	source, target := client.createFile("source").file, client.createFile("target").file
+	require.NoError(t, s.namespace.SetAuditRoot(namespace.RootID, true))
+	client.mustCall(putFile(source), newOperation(&nfs4.SaveFHArgs{}, nil), putFile(target),
+		newOperation(&nfs4.CloneArgs{SourceStateID: nfs4.AnonymousStateID, TargetStateID: nfs4.AnonymousStateID}, nil))
+	for path, expected := range map[string]auditlog.Operation{"/source": auditlog.Read, "/target": auditlog.Write} {
+		page, err := s.auditLog.ReadPage(auditlog.Query{Path: []byte(path)})
+		require.NoError(t, err)
+		require.Len(t, page.Entries, 1, path)
+		require.Equal(t, expected, page.Entries[0].Operation, path)
+	}
+}

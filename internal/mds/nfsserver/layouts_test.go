@@ -37,6 +37,8 @@ type fakeLayouts struct {
 	refreshAttributes func() error
 	// waitInCommit, if not nil, runs in CommitLayout.
 	waitInCommit func()
+	// acceptsCopies makes CopyFile succeed without a change.
+	acceptsCopies bool
 	// discardsCalls keeps the mutex out of benchmarks.
 	discardsCalls bool
 
@@ -164,6 +166,9 @@ func (f *fakeLayouts) RecallWriteBack(context.Context, clientstate.Key, object.F
 func (f *fakeLayouts) AwaitCapture(namespace.TypedID) {}
 
 func (f *fakeLayouts) CopyFile(context.Context, clientstate.Key, object.FileID, object.FileID, namespace.BatchHook, func(*namespace.Inode, uint64) error) error {
+	if f.acceptsCopies {
+		return nil
+	}
 	return nfs4.ErrXDev
 }
 
