@@ -819,6 +819,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [`cp -u` replaced a symbolic link instead of the file behind it](update-replaces-destination-link.md)
 - [`cp -a -u` replaced a symbolic link to a linked file](update-replaces-link-to-linked-file.md)
 - [cp -u took a partial file for a newer one](update-skips-partial-file.md)
+- [`cp --delete` succeeded beside a killed copy's temporary file](migration-keeps-temporary-file.md)
+- [`replicate` and `cp` accepted a clamped mtime](copy-accepts-clamped-mtime.md)
 - [verify passed a file without a complete mirror](verify-passes-lost-file.md)
 - [verify read every hole](verify-reads-holes.md)
 - [`verify` reported a deleted file](verify-reports-deleted-file.md)

@@ -14,4 +14,5 @@
 file of 8 MiB still counted, and was deleted afterwards. `operator/trash-restore-to-fails-at-file-limit` failed too. An undo that fails when it is needed is worse than a usage above the limit, which stops further writes.
 A check of the whole tree beforehand could not hold either, because clients keep writing during a restore.
 
-**Tests.** `operator/restores-exceed-quota` and `operator/snapshot-restore-exceeds-quota` are expected failures. A removed file after a [second restart](removed-file-fills-quota-in-grace.md) is fixed.
+**Tests.** `operator/restores-exceed-quota` and `operator/snapshot-restore-exceeds-quota` are expected failures, and `TestWriterWithOlderLayoutExceedsNewLimit` requires the present result of a new limit.
+A removed file after a [second restart](removed-file-fills-quota-in-grace.md) is fixed.
