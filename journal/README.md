@@ -608,6 +608,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [SIGTERM of a detached mount unmounted its successor](sigterm-unmounts-successor.md)
 - [The mount helper kept a dead mount whose path had a trailing slash](trailing-slash-keeps-dead-mount.md)
 - [A pending write-back made other changes unkillable](write-back-makes-changes-unkillable.md)
+- [An unmounted client evicted its successor](unmounted-client-evicts-successor.md)
 
 </details>
 

@@ -138,6 +138,9 @@ func (c *Client) Shutdown(ctx context.Context) error {
 		return ErrClientClosed
 	}
 	defer c.Abort()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c.session.BeginShutdown(cancel)
 	var group errgroup.Group
 	group.SetLimit(shutdownConcurrency)
 	for _, file := range c.files.listOpenFiles() {
@@ -147,6 +150,9 @@ func (c *Client) Shutdown(ctx context.Context) error {
 		})
 	}
 	err := group.Wait()
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, nfs4client.ErrReplaced) {
+		return fmt.Errorf("%w: %w", err, cause)
+	}
 	c.session.Destroy(ctx)
 	return err
 }

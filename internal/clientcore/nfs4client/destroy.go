@@ -19,7 +19,32 @@ const (
 	disconnectedTickCount = 10
 )
 
+// ErrReplaced is the cause that ends the shutdown of a client with a successor.
+var ErrReplaced = errors.New("a new client with the same name has replaced this one")
+
 var errUnreachable = errors.New("the metadata server is unreachable")
+
+// BeginShutdown makes a later recovery close the session and call cancel with ErrReplaced, if a successor has taken its owner ID.
+func (s *Session) BeginShutdown(cancel context.CancelCauseFunc) { s.cancelShutdown.Store(&cancel) }
+
+// yieldToSuccessor closes the session and returns an error if a new one would discard the state of a successor.
+func (s *Session) yieldToSuccessor(ctx context.Context) error {
+	cancelShutdown := s.cancelShutdown.Load()
+	if s.config.HasUniqueOwnerID || cancelShutdown == nil {
+		return nil
+	}
+	args := s.newExchangeArgs(s.identity.verifier)
+	args.Flags |= nfs4.ExchangeUpdateConfirmed // It changes no record of another verifier (RFC 8881 section 18.35.4).
+	err := s.callAlone(ctx, args, new(nfs4.ExchangeIDResult))
+	if errors.Is(err, nfs4.ErrNoEnt) {
+		return nil
+	}
+	if errors.Is(err, nfs4.ErrNotSame) {
+		(*cancelShutdown)(ErrReplaced)
+		s.Close()
+	}
+	return err
+}
 
 // Destroy releases the lease at the server, unless that takes over destroyTimeout or the server is
 // unreachable for a second. The lease then expires. Only Close may follow.

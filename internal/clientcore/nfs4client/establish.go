@@ -82,6 +82,9 @@ var (
 )
 
 func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *slotTable, needsReclaim bool, err error) {
+	if err := s.yieldToSuccessor(ctx); err != nil {
+		return nil, false, fmt.Errorf("EXCHANGE_ID: %w", err)
+	}
 	client := new(nfs4.ExchangeIDResult)
 	if current := s.connector.current.Load(); lost != nil && current.lostTable == lost {
 		client = current.newClient

@@ -90,6 +90,8 @@ type Session struct {
 	renewedWallTime atomic.Int64
 	leasePeriod     atomic.Int64
 
+	// cancelShutdown is nil before BeginShutdown.
+	cancelShutdown atomic.Pointer[context.CancelCauseFunc]
 	// endMutex guards hasEnded.
 	endMutex sync.Mutex
 	hasEnded bool
