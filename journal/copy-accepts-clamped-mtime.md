@@ -6,12 +6,11 @@
 
 **Cause.** `utimensat` and the MDS clamp a time to their range without an error.
 
-**Fix.** A local mtime before 1970 or after 2038 is read back, and one for a cluster is compared with that range. A difference is an error, as for any refused attribute.
-A replica that has such a file already is reported by its next run. Atimes, and the narrower range of FAT, are not checked.
+**Fix for a cluster.** The time is compared with its range, so `cp` copies the data and fails. `operator/copy-accepts-clamped-mtime` shows it.
 
-**Cost.** `replicate` does not copy such a file, and fails until its mtime is changed. `cp` copies its data, and fails.
-
-**Test.** `operator/replicate-accepts-clamped-mtime` failed before.
+**Failed attempt for a local destination.** A time before 1970 or after 2038 was read back, and a difference was an error. The independent test of that fix found that such a file then never reached the replica,
+and that every run failed. `operator/replicate-rejects-its-own-file-with-early-mtime` also requires that run to succeed, because one file with the zero time of Windows must not end the replication.
+The attempt was undone. `operator/replicate-accepts-clamped-mtime` is an expected failure. A report that does not fail the run has not been tried.
 
 **A related lead needed no change.** If a quota cannot hold both versions of a file, each run names that file with "disk quota exceeded", keeps its old version and updates the other files.
 To remove the old version first would leave the replica without any.

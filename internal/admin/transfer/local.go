@@ -3,11 +3,9 @@ package transfer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"iter"
-	"math"
 	"os"
 	"slices"
 	"strings"
@@ -118,26 +116,7 @@ func (Local) SetAttributes(_ context.Context, path string, permissions Permissio
 	if err == nil {
 		err = unix.UtimesNanoAt(unix.AT_FDCWD, path, timespecs, flags)
 	}
-	if err == nil {
-		err = checkStoredModifyTime(path, times.Modify, flags)
-	}
 	return errors.Join(aclErr, wrapPathError("set the mtime of", path, err))
-}
-
-// checkStoredModifyTime fails if the file system has clamped expected to its range, for which utimensat(2) reports no error.
-// It checks only the times before 1970 and after 2038, because every POSIX file system stores the others.
-func checkStoredModifyTime(path string, expected time.Time, flags int) error {
-	if expected.Unix() >= 0 && expected.Unix() <= math.MaxInt32 {
-		return nil
-	}
-	var status unix.Stat_t
-	if err := unix.Fstatat(unix.AT_FDCWD, path, &status, flags); err != nil {
-		return err
-	}
-	if actual := time.Unix(status.Mtim.Unix()); actual.Unix() != expected.Unix() {
-		return fmt.Errorf("the file system has stored %s, expected %s", actual.UTC().Format(time.RFC3339), expected.UTC().Format(time.RFC3339))
-	}
-	return nil
 }
 
 // Link implements FileSystem.
