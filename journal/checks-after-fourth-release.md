@@ -48,6 +48,29 @@ times the lost space in 3 of 7 runs, an append that waited 33 s on a link of 60 
 | The repairs of those bugs | 4 | Not determined | |
 | The last fixes of repair and fences | 2 | 0 | [Both](shared-damage-leaves-one-mirror.md) |
 
+## Of d3726490
+
+| Part | New bugs | Held |
+|---|---|---|
+| The core, with a record of 851,099 calls under 888 faults, partly with a snapshot schedule | 7: a torn append, and six waits | No saved write was lost, and no snapshot changed in 27,928 reads. Two reclaim storms of 1,200 clients and 25,200 intents with a schedule kept P1 to P5, F1 and F3. 49 stops that `ok-to-stop` had approved left all live files readable. |
+| Clients | 3, of which two stored wrong bytes without a fault | About 46,000 FUSE calls under cutoffs, 11,600 calls of tools on Linux hosts, and 900 cases of locks |
+| Upgrade, rights and commands | 6, of which one undid a saved write | Ten upgrades from 4edff959, about 50 revocations, and about 2,500 comparisons of trees |
+
+Four of the core's finds broke F2 or its table of waits. The record did not check power losses, a full cluster, the order of repairs, Linux hosts, rights, member changes or backups. A third storm timed out in `verify`, without a verdict.
+Not traced: 27,406 fences for 236 copies in a stalled repair, 1,033 failed copies of clones on a slow link, a save of 34.5 s in one storm, and a stall of 64 s beside rule changes that were 2 s apart.
+
+## Of the fixes after d3726490
+
+| Group | Bugs found | Of those, regressions | Still open |
+|---|---|---|---|
+| Commands and rights | 3 | 3 | A dead host's closed program is busy until its lease ends. One fix [was undone](trash-restores-working-files.md). |
+| FUSE | 4 | 2 | A buffer's page fault splits an append, and a paused store survives a truncate. |
+| Snapshots and restarts | 3 | 3 | |
+| [The refusal of padding](append-zeroes-other-hosts-record.md) | 6 | 4 | An update of a header escapes it. |
+| Damaged blocks | 2 | 0 | Both |
+| The repairs for Linux and FUSE | 5 | 3 | An untraced direct write can truncate its file. A refused open detaches a mount on that file. |
+| The last repairs | 2 | 1 | A local [clamped mtime](copy-accepts-clamped-mtime.md), whose fix was undone |
+
 ## Tests that the reviews found weaker
 
 | Test | Difference |
@@ -57,6 +80,12 @@ times the lost space in 3 of 7 runs, an append that waited 33 s on a link of 60 
 | `requireDataPath` in `test/kernel` | It exempted every file that is opened with `O_RDWR`, also those that still use layouts. It now follows each file's opens and closes. |
 | `TestRollbackByOneChangeIsReplayedOrRefused` | It deletes the file `origin`, so it no longer covers a copy of the files. |
 | `TestRevokedWriterRepeatsAnUndoneWrite` | Its former input no longer causes an undo, so it uses another. |
+| The checker's staged mutants | One detection in five stagings suffices, and three of them no longer run under random server faults. |
+| `ds/dead-writer-pins-deleted-space` | It limits each save, and no longer their total time. |
+| `client/concurrent-calls-on-linux-*` | Each of their parts starts with a new log and table. |
+| `TestMountReconnectsFromPrivilegedPort` | A relay checks each source port, so the MDS does not see the reused one. |
+| `extension-waits-for-own-reservation` | Its 60 s are below the lease, but above the recall's timeout. |
+| `client/slow-search-leaves-old-pages`, `client/background-save-tears-cached-append`, `client/unknown-size-hides-linux-append`, `linux/stalled-host-misses-quota-error`, `ds/later-snapshot-prolongs-wait-of-writer` | A slow machine can miss their triggers, and they then pass. |
 
 ## Failed runs of the test suite
 
@@ -70,3 +99,5 @@ times the lost space in 3 of 7 runs, an append that waited 33 s on a link of 60 
 | 2cbc09d8 | Idle | `access/update-through-link-keeps-temporary-file` killed the copy of a sparse file of 1 TiB, which now ends at once because `cp` skips holes. The script now holds the reads of a small source with `strace`. |
 | d3726490 | Idle, but for reruns of a mutant | The mutant "checker: repair a cleanly reclaimed file" escaped. `ds/dead-writer-pins-deleted-space` took 43 s against its limit of 30 s. |
 | d3726490 | Idle | `TestPopulatedFilesAreServedAndRepaired` showed [a race of `status`](idle-before-last-repair.md). In `ds/snapshot-stalls-writer-under-repair`, the writer stalled for 59 s. |
+| d3726490, ended after about 250 scripts | 200 to 470 | `TestMountReconnectsFromPrivilegedPort` got no stable leader, the mutations exceeded their 30 minutes, and five scripts timed out. `linux/setxattr-starves-stat` took 9.2 s against its 5 s. `linux/header-write-reveals-hidden-tail` read 3 MiB of zeros from a relayed host, which fits [a stalled host](stalled-relayed-host.md), but was not traced. |
+| 058a5b84, about 1,100 of the shortest scripts | 130 to 360 | Three [depended on timing](timing-dependent-tests.md). |

@@ -48,6 +48,19 @@ An earlier series on a busy host gave stalls of 12.3, 4.2 and 2.9 s for 4edff959
 At d3726490, three more alternating runs gave stalls of 1.3 to 1.5 s against 1.2 to 6.0, and 579 to 586 CPU seconds against 567 to 648. While another mount has a file open with `O_RDWR`,
 each overwrite through FUSE now waits for its commit: 1,000 of 4 KiB took 1.4 to 1.5 s against 0.16 to 0.18. Without that mount they were unchanged.
 
+At 40dc6b5e, all six runs passed their checks. The processors waited for their host for 13, 65 and 2 s in the runs of 4edff959, and for 61, 8 and 2 s in the others, so the last ones are the most comparable.
+
+| On tmpfs | 4edff959 | 40dc6b5e |
+|---|---|---|
+| Nightly run: saved writes/s | 59,144; 58,285; 59,799 | 59,450; 59,800; 59,823 |
+| Its 99th percentile, s | 2.49; 2.26; 0.57 | 1.23; 0.53; 0.43 |
+| Its longest stall, s | 4.76; 4.16; 1.25 | 2.39; 1.24; 1.04 |
+| Its CPU seconds, without the host's overhead | 618; 521; 520 | 535; 524; 527 |
+| FUSE: 20,000 cached reads through `O_RDWR`, s | 1.14; 0.93; 0.78 | 1.09; 0.86; 0.90 |
+| FUSE: 200 SQLite transactions, s | 4.43; 4.12; 3.49 | 5.04; 4.30; 3.92 |
+
+SQLite was 4 to 14% slower in each pair.
+
 These are seconds through one FUSE mount, on tmpfs. Other tenants starved the first three of the six runs, so only the last of each version is comparable.
 
 | Workload | 4edff959 | 6428ef1b |
