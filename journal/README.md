@@ -587,6 +587,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [The deletion of a snapshot shortened a listing](deleted-snapshot-shortens-listing.md)
 - [A link to a restored file gave ENOENT](link-of-restored-file-gives-enoent.md)
 - [A walk of a tree grew the mount without a bound](tree-walk-grows-mount-memory.md)
+- [A revocation waited for the reads that waited for it](revocation-waits-for-its-own-reads.md)
 
 </details>
 

@@ -225,7 +225,7 @@ func (f *File) startGeneration(phase slotPhase) (wasRaised bool) {
 }
 
 // StartRevocation revokes the file although the lease has not ended. awaitEnd is false if ctx, Rearm or Release has ended the revocation first,
-// or if its scope has kept the pages.
+// if its scope has kept the pages, or if its drops must wait for a thread.
 func (f *File) StartRevocation() (awaitEnd func(context.Context) bool) {
 	revoked := f.slot
 	generation := revoked.loadState().getGeneration()

@@ -75,7 +75,7 @@ type slot struct {
 	nodeID atomic.Uint64
 	// validSize is an offset before which no page has zeros in place of bytes beyond the kernel's size.
 	validSize atomic.Uint64
-	// revokedGeneration is the latest generation whose revocation is complete, and keptGeneration the latest in which that has kept the pages.
+	// revokedGeneration is the latest generation whose revocation is complete, and keptGeneration the latest in which that may have kept pages.
 	revokedGeneration, keptGeneration atomic.Uint64
 	scope                             atomic.Uint32
 	fences                            [fenceCount]atomic.Uint32

@@ -150,18 +150,23 @@ func (r *revoker) revokeFile(s *slot, generation uint64, mayBeDirty func(nodeID 
 	s.getFence(generation).Store(1)
 	r.memory.revocationCount.Add(1)
 	markRevoked := func() { s.revokedGeneration.Store(max(generation, s.revokedGeneration.Load())) }
+	markKept := func() {
+		s.keptGeneration.Store(max(generation, s.keptGeneration.Load()))
+		markRevoked()
+	}
 	nodeID, scope := s.nodeID.Load(), r.getScope(s)
 	// During the search, the mount can rearm the file, or reuse the slot.
 	if scope == ScopeFence || scope == ScopeCleanPages && (mayBeDirty(nodeID) || s.loadState().getGeneration() != generation) {
-		s.keptGeneration.Store(max(generation, s.keptGeneration.Load()))
-		markRevoked()
+		markKept()
 		return
 	}
 	tailIndex := s.validSize.Load() / pageSize
+	// The mount answers no READ of a file while it awaits its revocation, and only those answers free the sleeping threads.
+	file := droppedFile{nodeID: nodeID, reportThreadWait: sync.OnceFunc(markKept)}
 	var drops sync.WaitGroup
-	drops.Go(func() { r.dropPages(nodeID, 0, tailIndex) })
-	r.dropPages(nodeID, tailIndex, tailIndex+1)
-	r.dropPages(nodeID, tailIndex+1, RevokedSize/pageSize)
+	drops.Go(func() { r.dropPages(file, 0, tailIndex) })
+	r.dropPages(file, tailIndex, tailIndex+1)
+	r.dropPages(file, tailIndex+1, RevokedSize/pageSize)
 	if s.changePhase(generation, phaseDropping, phaseRaising) {
 		r.raiseSize(s, generation)
 	}
@@ -179,32 +184,44 @@ func (r *revoker) raiseSize(s *slot, generation uint64) {
 	s.changePhase(generation, phaseRaising, phaseRaised)
 }
 
+// droppedFile is the target of the drops of one revocation.
+type droppedFile struct {
+	nodeID uint64
+	// reportThreadWait precedes each wait for one of the maxDropCount threads.
+	reportThreadWait func()
+}
+
 // dropPages returns once each page from startIndex up to endIndex is dropped, or is locked with its drop waiting.
 // The kernel stops at a page whose READ the mount has not answered, so the pages after it need other notifications.
-func (r *revoker) dropPages(nodeID, startIndex, endIndex uint64) {
-	if startIndex >= endIndex || r.tryDropPages(nodeID, startIndex, endIndex) || endIndex-startIndex == 1 {
+func (r *revoker) dropPages(file droppedFile, startIndex, endIndex uint64) {
+	if startIndex >= endIndex || r.tryDropPages(file, startIndex, endIndex) || endIndex-startIndex == 1 {
 		return
 	}
 	var parts sync.WaitGroup
 	partLength := (endIndex - startIndex + splitCount - 1) / splitCount
 	for index := startIndex; index < endIndex; index += partLength {
-		parts.Go(func() { r.dropPages(nodeID, index, min(index+partLength, endIndex)) })
+		parts.Go(func() { r.dropPages(file, index, min(index+partLength, endIndex)) })
 	}
 	parts.Wait()
 }
 
 // tryDropPages leaves a drop running once it has slept for a page at two successive checks.
-func (r *revoker) tryDropPages(nodeID, startIndex, endIndex uint64) (isDropped bool) {
+func (r *revoker) tryDropPages(file droppedFile, startIndex, endIndex uint64) (isDropped bool) {
 	var threadPath atomic.Value
 	dropped := make(chan struct{})
-	r.dropTokens <- struct{}{}
+	select {
+	case r.dropTokens <- struct{}{}:
+	default:
+		file.reportThreadWait()
+		r.dropTokens <- struct{}{}
+	}
 	r.tasks.Go(func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		// Gettid would not do, because /proc can belong to another PID namespace.
 		path, _ := os.Readlink("/proc/thread-self")
 		threadPath.Store(path)
-		_ = r.connection.InvalidateInode(nodeID, int64(startIndex*pageSize), int64((endIndex-startIndex)*pageSize)) // It fails only without an inode.
+		_ = r.connection.InvalidateInode(file.nodeID, int64(startIndex*pageSize), int64((endIndex-startIndex)*pageSize)) // It fails only without an inode.
 		close(dropped)
 		<-r.dropTokens
 	})
