@@ -20,4 +20,17 @@ Three scripts failed once each at a load average of 300 on 32 cores:
 |---|---|---|
 | `mds/leader-shutdown-hangs-without-member` | During a long election, a member answers `status` with the leader 0. | It asks again, within the same 20 s. |
 | `operator/resumed-trash-restore-omits-linked-symlink` | The removal of its setup took over 60 s. | The setup has 240 s. |
-| `availability/lock-starvation` | All four processes waited for about 2 s, which was its limit. | Such a wait fails only if the others got the lock over six times, or after 15 s. On 035220a it fails with 35 to 159 such grants. |
+| `availability/lock-starvation` | All four processes waited for about 2 s, which was its limit. | One such wait below 8 s passes, if the others got the lock at most six times. On 035220a it fails with 35 to 159 such grants. The review found a first version too weak, which allowed any number below 15 s. |
+
+In another run, the host took 60 to 70% of the processors' time for five minutes:
+
+| Test | Cause | Change |
+|---|---|---|
+| The mutant "reply before the layout commit is synced" of `test/promises` | By reading, the wait for the witnesses hid it, as it had hidden the checker's. A missed observation period is not excluded. | It removes that wait too. |
+| Two scripts of `mds/clock-step-*` | Their guest took over 200 s. | It has 600 s. |
+| `linux/setxattr-starves-stat` | A `stat` took 43 s. | None. It is an open issue. |
+
+`ds/deleted-versions-block-freeing-of-space` exceeded its 60 s twice on a saturated machine, with no deletion pending at the end. It now limits a server's CPU time to 30 s, which its first form allowed as a duration.
+
+`linux/restart-fails-refused-rename` got one `ESTALE` among 2,019 renames. By reading, its next move of the directory came 1 s after a restart, while a refused call was still waiting for the host's recovery, so that
+call was refused twice. That is another trigger, and an open issue. The script now moves the directory only after that call has ended.

@@ -14,10 +14,10 @@ func newCheckerMutation(name, expectedMessage string, patches ...patch) mutation
 	}
 }
 
-// newStagedMutation is newCheckerMutation for the named entry of clusterMutations with extraPatches.
-func newStagedMutation(name, expectedMessage string, extraPatches ...patch) mutation {
+// newStagedMutation is newCheckerMutation for the named entry of clusterMutations.
+func newStagedMutation(name, expectedMessage string) mutation {
 	index := slices.IndexFunc(clusterMutations, func(m mutation) bool { return m.name == name })
-	return newCheckerMutation(name, expectedMessage, slices.Concat(clusterMutations[index].patches, extraPatches)...)
+	return newCheckerMutation(name, expectedMessage, clusterMutations[index].patches...)
 }
 
 // newClientMutation returns a mutation that the checker must report with client faults alone.
@@ -64,7 +64,7 @@ var checkerMutations = []mutation{
 	},
 	newStagedMutation("admit a fenced write", "the overwritten data of"),
 	newStagedMutation("copy under an open intent", "had an unreclaimed write intent"),
-	newStagedMutation("reply before the layout commit is synced", "could record nothing", replyWithoutWitnesses),
+	newStagedMutation("reply before the layout commit is synced", "could record nothing"),
 	newStagedMutation("repair before the evidence is synced", "had no durable evidence"),
 	newStagedMutation("accept a stale report", "has a report for a changed mirror set, but"),
 	newStagedMutation("drop a stale report", "has a report for a changed mirror set, but"),

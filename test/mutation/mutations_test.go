@@ -58,7 +58,7 @@ var clusterMutations = []mutation{
 	},
 	{
 		name:        "reply before the layout commit is synced",
-		patches:     []patch{replyWithoutSync},
+		patches:     []patch{replyWithoutSync, replyWithoutWitnesses},
 		testPackage: promisesPackage, testName: "TestP1SyncWaitsForDurableLayoutCommit",
 		expectedMessage: "Sync ended before its layout commit was durable",
 	},
