@@ -588,6 +588,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A link to a restored file gave ENOENT](link-of-restored-file-gives-enoent.md)
 - [A walk of a tree grew the mount without a bound](tree-walk-grows-mount-memory.md)
 - [A revocation waited for the reads that waited for it](revocation-waits-for-its-own-reads.md)
+- [Many locked pages kept a silent mount's old ones](locked-pages-keep-old-pages.md)
 
 </details>
 

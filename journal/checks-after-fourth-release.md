@@ -70,13 +70,14 @@ Not traced: 27,406 fences for 236 copies in a stalled repair, 1,033 failed copie
 | Damaged blocks | 2 | 0 | Both |
 | The repairs for Linux and FUSE | 5 | 3 | An untraced direct write can truncate its file. A refused open detaches a mount on that file. |
 | The last repairs | 2 | 1 | A local [clamped mtime](copy-accepts-clamped-mtime.md), whose fix was undone |
+| The guard's deadlock | 1 | 0 | [Old pages behind many locked ones](locked-pages-keep-old-pages.md) |
 
 ## Tests that the reviews found weaker
 
 | Test | Difference |
 |---|---|
 | `mds/audit-of-other-tree-stalls-cluster` | It compares CPU time. Its first form limited the duration and the elections, and passes too. |
-| `ds/deleted-versions-block-freeing-of-space` | It has a timeout of 60 s in place of its first limit of 30 s. `TestDeletionOfVersionsTakesLinearWork` counts the work. |
+| `ds/deleted-versions-block-freeing-of-space` | It limits a server's CPU time to 60 s, in place of its first limit of 30 s on the duration. `TestDeletionOfVersionsTakesLinearWork` counts the work. |
 | `requireDataPath` in `test/kernel` | It exempted every file that is opened with `O_RDWR`, also those that still use layouts. It now follows each file's opens and closes. |
 | `TestRollbackByOneChangeIsReplayedOrRefused` | It deletes the file `origin`, so it no longer covers a copy of the files. |
 | `TestRevokedWriterRepeatsAnUndoneWrite` | Its former input no longer causes an undo, so it uses another. |
@@ -101,3 +102,4 @@ Not traced: 27,406 fences for 236 copies in a stalled repair, 1,033 failed copie
 | d3726490 | Idle | `TestPopulatedFilesAreServedAndRepaired` showed [a race of `status`](idle-before-last-repair.md). In `ds/snapshot-stalls-writer-under-repair`, the writer stalled for 59 s. |
 | d3726490, ended after about 250 scripts | 200 to 470 | `TestMountReconnectsFromPrivilegedPort` got no stable leader, the mutations exceeded their 30 minutes, and five scripts timed out. `linux/setxattr-starves-stat` took 9.2 s against its 5 s. `linux/header-write-reveals-hidden-tail` read 3 MiB of zeros from a relayed host, which fits [a stalled host](stalled-relayed-host.md), but was not traced. |
 | 058a5b84, about 1,100 of the shortest scripts | 130 to 360 | Three [depended on timing](timing-dependent-tests.md). |
+| 0ab43e16 | Light other work, and the host took up to 70% of the CPU time | `linux/follower-of-large-copy-gets-zeros` showed [a deadlock](revocation-waits-for-its-own-reads.md). A mutant and five scripts [depended on timing](timing-dependent-tests.md). `linux/append-after-open-zeroes-saved-record` got `EIO` for its own zeros, probably in the case that 2fcbb5cc fixed; 42 later runs passed. |

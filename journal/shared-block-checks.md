@@ -33,4 +33,4 @@ target after three failed copies. That rule stays, because a file must regain it
 
 `ds/deleted-versions-block-freeing-of-space` had lost its limit of 30 s, which a loaded machine exceeds. A limit on the data server's CPU time, of two thirds of that for the setup, was tried and removed.
 The ratio was 0.13 to 0.28 in four runs and 0.75 in a fifth, whose write took 26 s. The cause of that spread was not traced; the concurrent write and its cleaning are in that time.
-`TestDeletionOfVersionsTakesLinearWork` counts allocations instead, which no load changes. The script keeps its timeout of 60 s, which the fourth release exceeds.
+`TestDeletionOfVersionsTakesLinearWork` counts allocations instead, which no load changes. The script kept its timeout of 60 s, which the fourth release exceeds, and [now has it as CPU time](timing-dependent-tests.md).
