@@ -36,5 +36,6 @@
 // The output ends with the names and reasons of the failed runs.
 //
 // costs.txt holds the seconds and CPU seconds of each run, by which the runs are scheduled.
+// Fewer run at once while the machine is saturated, or its host takes processor time.
 // The flag -update-costs rewrites the lines of the selected runs.
 package reproducers

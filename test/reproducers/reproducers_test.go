@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
@@ -55,19 +54,18 @@ func TestScript(t *testing.T) {
 	costs := loadCosts(t, runs)
 	slices.SortStableFunc(runs, func(first, second scriptRun) int { return costs.getCost(second).seconds - costs.getCost(first).seconds })
 
-	capacity := 1000 * int64(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
-	processors := semaphore.NewWeighted(capacity)
+	processors := &processorPool{capacityMillicores: 1000 * int64(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))}
 	var subtests sync.WaitGroup
 	for _, run := range runs {
-		millicores := min(costs.getCost(run).getMillicores(), capacity)
+		millicores := costs.getCost(run).getMillicores()
 		// The -run flag can exclude the subtest, which must then not wait for processors.
 		admitted := make(chan struct{})
 		markAdmitted := sync.OnceFunc(func() { close(admitted) })
 		subtests.Go(func() {
 			defer markAdmitted()
 			t.Run(run.getName(), func(t *testing.T) {
-				require.NoError(t, processors.Acquire(t.Context(), millicores))
-				defer processors.Release(millicores)
+				processors.acquireProcessors(t, millicores)
+				defer processors.releaseProcessors(millicores)
 				markAdmitted()
 				runScript(t, run, costs)
 			})
