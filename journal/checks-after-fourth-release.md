@@ -103,3 +103,5 @@ Not traced: 27,406 fences for 236 copies in a stalled repair, 1,033 failed copie
 | d3726490, ended after about 250 scripts | 200 to 470 | `TestMountReconnectsFromPrivilegedPort` got no stable leader, the mutations exceeded their 30 minutes, and five scripts timed out. `linux/setxattr-starves-stat` took 9.2 s against its 5 s. `linux/header-write-reveals-hidden-tail` read 3 MiB of zeros from a relayed host, which fits [a stalled host](stalled-relayed-host.md), but was not traced. |
 | 058a5b84, about 1,100 of the shortest scripts | 130 to 360 | Three [depended on timing](timing-dependent-tests.md). |
 | 0ab43e16 | Light other work, and the host took up to 70% of the CPU time | `linux/follower-of-large-copy-gets-zeros` showed [a deadlock](revocation-waits-for-its-own-reads.md). A mutant and five scripts [depended on timing](timing-dependent-tests.md). `linux/append-after-open-zeroes-saved-record` got `EIO` for its own zeros, probably in the case that 2fcbb5cc fixed; 42 later runs passed. |
+| e7824d5e | Idle, but the host took 20 to 60% of the CPU time | Four scripts, in 51 minutes. `user/git-rebase-sees-local-changes` and `ds/deleted-versions-block-freeing-of-space` exceeded the runner's 700 s. The mount of `mds/clock-step-fails-waiting-change` timed out. `access/server-restart-empties-trash` got `ENOSPC` in its setup. |
+| e7824d5e | Idle | `TestJobsAndNightlyLoadSurviveRestarts`, `mds/held-replies-fill-session`, `client/closing-mount-evicts-its-successor`, and `ESTALE` in `linux/close-of-reader-lets-locked-append-overwrite` and `linux/concurrent-opens-of-moved-file-succeed`. |
