@@ -16,8 +16,12 @@ and three hosts that kept starting a script made 11 of 15 opens fail. Each `exec
 A dead host excludes writers until its lease ends.
 
 **An `exec` between a restart and a writer's reclaim** was not refused, because a plain open is not durable. Only a file with an execute bit can be run, so its write opens are now durable, also those
-that precede the `chmod`. `access/exec-before-reclaim-misses-writer` failed before. Opening and closing such a file for writing each cost a commit; not measured. A host that closes the file during the
-outage and then ends counts as its writer until its grace period ends, as any dead host does. A file that gets its first execute bit
+that precede the `chmod`. `access/exec-before-reclaim-misses-writer` failed before. Opening and closing such a file for writing each cost a commit; not measured.
+A file that gets its first execute bit
 between the restart and the reclaim is still missed, as is an open from before the upgrade. To refuse that `exec`, every first one would have to wait for every client's grace.
+
+**That fix gave a false `ETXTBSY`**, which the independent test of the operator's tools found. A host closed a script during the outage and then died, and each `exec` failed until that host's grace period ended.
+The record shows only that the open may still exist, so the `exec` now gets `NFS4ERR_GRACE` and waits for that host's reclaim or the end of its grace period. `access/closed-program-is-busy-after-restart` failed before.
+`access/exec-before-reclaim-misses-writer` now resumes its writer while the `exec` waits, and still requires `ETXTBSY`.
 
 **Tests.** `access/exec-after-chmod-in-grace-misses-writer` is the expected failure. `user/running-program-is-overwritten` and `client/running-program-excludes-writers`.

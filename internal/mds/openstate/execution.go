@@ -26,8 +26,6 @@ func (f *file) conflictsWithExecution(request OpenRequest) bool {
 		return false
 	case request.Access&ShareWrite != 0:
 		return f.isExecutedByOtherClient(request.Client)
-	case request.IsExecution && f.hasUnreclaimedWriter(request.Client):
-		return true
 	default:
 		return request.IsExecution && f.hadWriter && f.collectAccess(func(h *holder, _ *open) bool { return h.client != request.Client })&ShareWrite != 0
 	}
