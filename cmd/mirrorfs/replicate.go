@@ -147,12 +147,27 @@ func (f *replicateFlags) runReplication(command *cobra.Command, source, destinat
 	if err != nil {
 		return fmt.Errorf("the replica is incomplete, and the next run continues it: %w", err)
 	}
+	// No later run can correct such an mtime, so the state becomes complete despite it.
+	clampedTimes := run.FindClampedTimes(ctx)
 	name, err := run.Finish(ctx)
 	if err != nil {
 		return err
 	}
+	result := fmt.Sprintf("%s equals snapshot %s", destination.Path, name)
+	if len(clampedTimes) > 0 {
+		result = fmt.Sprintf("%s differs from snapshot %s in the mtime of %s", destination.Path, name, formatCount(len(clampedTimes), "path"))
+	}
+	for _, clamped := range clampedTimes {
+		printError(clamped.Err)
+		if !clamped.IsSourceClamped {
+			err = fmt.Errorf("every file was copied, but %s", result)
+		}
+	}
+	if err != nil {
+		return err
+	}
 	return f.global.printLine(command, replicationReport{name, summary.FileCount, summary.ByteCount},
-		"Copied %s (%s). %s equals snapshot %s.", formatCount(summary.FileCount, "file"), humanize.IBytes(summary.ByteCount), destination.Path, name)
+		"Copied %s (%s). %s.", formatCount(summary.FileCount, "file"), humanize.IBytes(summary.ByteCount), result)
 }
 
 func (f *replicateFlags) applyPlan(ctx context.Context, run *replicate.Run, limitRate func(byteCount int)) (transfer.Summary, error) {

@@ -233,6 +233,11 @@ func (r *Run) Apply(ctx context.Context, options transfer.Options, reportSkip fu
 	return summary, err
 }
 
+// FindClampedTimes is transfer.ReplicaPlan.FindClampedTimes. It precedes Finish.
+func (r *Run) FindClampedTimes(ctx context.Context) []transfer.ClampedTime {
+	return r.plan.FindClampedTimes(ctx)
+}
+
 func (r *Run) saveCheckpoint(ctx context.Context, verifiedTime int64) (err error) {
 	r.checkpoint.baseName, r.checkpoint.verifiedTime, r.checkpoint.isPartial = checkpointPrefix+r.current.baseName, verifiedTime, true
 	if r.checkpoint.ID != 0 {
