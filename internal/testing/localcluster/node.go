@@ -149,6 +149,7 @@ func (c *Cluster) buildArguments(node Node) []string {
 	case KindMount:
 		addFlag("cluster", c.directory)
 		addFlag("client-name", node.Name)
+		addFlag("connect-timeout", startTimeout)
 		// A mount has no port of its own, and earlier releases lack this flag.
 		if address, found := c.flagOverrides.Load([2]string{node.Name, "metrics-listen"}); found {
 			addFlag("metrics-listen", address)

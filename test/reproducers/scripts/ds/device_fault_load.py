@@ -11,7 +11,7 @@ TIMEOUT_SECONDS = 180
 
 
 def run_command(*arguments):
-    result = subprocess.run(["mirrorfs", "--cluster", cluster_directory, *arguments], capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    result = subprocess.run(["mirrorfs", "--cluster", cluster_directory, "--connect-timeout", "60s", *arguments], capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     if result.returncode:
         raise RuntimeError(f"mirrorfs {' '.join(arguments)}: {result.stderr.strip()}")
     return result.stdout

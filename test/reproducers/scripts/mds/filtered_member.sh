@@ -29,6 +29,6 @@ add_filter_rule() { nft "add rule inet test output $*" || fail "nft failed"; }
 
 # Prints the control ports of the data servers whose names match the regular expression $1.
 get_control_ports() {
-  mirrorfs status --cluster "$cluster_directory" --json |
+  mirrorfs status --cluster "$cluster_directory" --connect-timeout 60s --json |
     jq -r --arg pattern "$1" '[.data_servers[] | select(.name | test($pattern)) | .control_address | split(":")[1]] | join(",")'
 }

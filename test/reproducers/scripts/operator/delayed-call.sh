@@ -9,7 +9,7 @@ run_with_delayed_request() {
   [[ ${CONTROL:-} != 1 ]] || touch "$scratch_directory/release"
   exec {proxy_output}< <(exec timeout 100 python3 "$(dirname "${BASH_SOURCE[0]}")/delaying_proxy.py" "${addresses[0]}" "$request_number" "$scratch_directory/release")
   read -r proxy_address <&$proxy_output || fail "setup failed: the proxy does not start"
-  mirrorfs --key-file "$cluster_directory/cluster.key" --admin-address "$proxy_address,${addresses[1]}" "$@" || fail "setup failed: mirrorfs $* failed"
+  mirrorfs --connect-timeout 60s --key-file "$cluster_directory/cluster.key" --admin-address "$proxy_address,${addresses[1]}" "$@" || fail "setup failed: mirrorfs $* failed"
 }
 
 # Runs FUNCTION REQUEST_NUMBER at once for each further argument, so that a script need not know which request has the change.

@@ -7,7 +7,7 @@ has_temporary_file() { compgen -G "$replica/.mirrorfs-cp-*" >/dev/null; }
 # start_held_replication DELAY runs replicate under strace, which applies DELAY (delay_enter or delay_exit) to each rename until release_replication.
 start_held_replication() {
   strace -D -I1 -f -qq -o /dev/null -e trace=/^rename -e "inject=/^rename:$1=600s" \
-    mirrorfs --cluster "$cluster_directory" replicate /results "$replica" & replicate_pid=$!
+    mirrorfs --cluster "$cluster_directory" --connect-timeout 60s replicate /results "$replica" & replicate_pid=$!
   trap '[[ -z $replicate_pid ]] || kill_replication; clean_up' EXIT
 }
 stop_tracer() {
