@@ -13,38 +13,13 @@ import (
 const (
 	// destroyTimeout limits the wait for a server that is connected, but slow or recovering.
 	destroyTimeout = 10 * time.Second
-	// sharedOwnerRecoveryTimeout limits the wait for a running recovery, which could evict a successor with the same owner ID.
+	// sharedOwnerRecoveryTimeout limits the wait for a running recovery, which may be waiting for a successor with the same owner ID.
 	sharedOwnerRecoveryTimeout = time.Second
 	// disconnectedTickCount is the number of consecutive silenceTicks without a connection that end Destroy.
 	disconnectedTickCount = 10
 )
 
-// ErrReplaced is the cause that ends the shutdown of a client with a successor.
-var ErrReplaced = errors.New("a new client with the same name has replaced this one")
-
 var errUnreachable = errors.New("the metadata server is unreachable")
-
-// BeginShutdown makes a later recovery close the session and call cancel with ErrReplaced, if a successor has taken its owner ID.
-func (s *Session) BeginShutdown(cancel context.CancelCauseFunc) { s.cancelShutdown.Store(&cancel) }
-
-// yieldToSuccessor closes the session and returns an error if a new one would discard the state of a successor.
-func (s *Session) yieldToSuccessor(ctx context.Context) error {
-	cancelShutdown := s.cancelShutdown.Load()
-	if s.config.HasUniqueOwnerID || cancelShutdown == nil {
-		return nil
-	}
-	args := s.newExchangeArgs(s.identity.verifier)
-	args.Flags |= nfs4.ExchangeUpdateConfirmed // It changes no record of another verifier (RFC 8881 section 18.35.4).
-	err := s.callAlone(ctx, args, new(nfs4.ExchangeIDResult))
-	if errors.Is(err, nfs4.ErrNoEnt) {
-		return nil
-	}
-	if errors.Is(err, nfs4.ErrNotSame) {
-		(*cancelShutdown)(ErrReplaced)
-		s.Close()
-	}
-	return err
-}
 
 // Destroy releases the lease at the server, unless that takes over destroyTimeout or the server is
 // unreachable for a second. The lease then expires. Only Close may follow.
@@ -86,7 +61,7 @@ func (s *Session) cancelWhenDisconnected(ctx context.Context, cancel context.Can
 }
 
 // needsSessionToEnd reports whether a new session must follow the result err of endSession. A successor
-// with the same owner ID also makes the session seem lost, and a new one would discard its state.
+// with the same owner ID also makes the session seem lost.
 func (s *Session) needsSessionToEnd(err error) bool {
 	return s.config.HasUniqueOwnerID && isSessionLost(nfs4.ToStatus(err))
 }
@@ -124,6 +99,9 @@ func (s *Session) discardState(ctx context.Context) error {
 	restarted.initialize()
 	var client nfs4.ExchangeIDResult
 	if err := s.callAlone(ctx, s.newExchangeArgs(restarted.verifier), &client); err != nil {
+		return err
+	}
+	if err := s.checkNoSuccessor(ctx); err != nil {
 		return err
 	}
 	var created nfs4.CreateSessionResult

@@ -34,6 +34,8 @@ type identity struct {
 	serverScope string
 	// reclaimedClientID is the client ID under which RECLAIM_COMPLETE last succeeded.
 	reclaimedClientID nfs4.ClientID
+	// hasSuccessor is the result of the latest yieldToSuccessor.
+	hasSuccessor bool
 }
 
 func (i *identity) initialize() { binary.BigEndian.PutUint64(i.verifier[:], rand.Uint64()) }
@@ -82,8 +84,11 @@ var (
 )
 
 func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *slotTable, needsReclaim bool, err error) {
-	if err := s.yieldToSuccessor(ctx); err != nil {
-		return nil, false, fmt.Errorf("EXCHANGE_ID: %w", err)
+	// Each repeated EXCHANGE_ID would remove the unconfirmed client ID of a further successor.
+	if s.identity.hasSuccessor {
+		if err := s.yieldToSuccessor(ctx); err != nil {
+			return nil, false, fmt.Errorf("EXCHANGE_ID: %w", err)
+		}
 	}
 	client := new(nfs4.ExchangeIDResult)
 	if current := s.connector.current.Load(); lost != nil && current.lostTable == lost {
@@ -99,6 +104,11 @@ func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *sl
 		return nil, false, errOlderServer
 	}
 	s.identity.serverScope = client.ServerScope
+	if client.Flags&nfs4.ExchangeConfirmed == 0 {
+		if err := s.yieldToSuccessor(ctx); err != nil {
+			return nil, false, fmt.Errorf("EXCHANGE_ID: %w", err)
+		}
+	}
 
 	select {
 	case <-s.needsBinding: // CREATE_SESSION binds the connection.

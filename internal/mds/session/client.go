@@ -147,6 +147,8 @@ func (m *Manager) ExchangeID(caller Caller, args *nfs4.ExchangeIDArgs) (*nfs4.Ex
 // findClientToUpdate implements cases 6 to 9.
 func (m *Manager) findClientToUpdate(presented identity) (*client, error) {
 	switch c := m.confirmedByOwner[presented.owner]; {
+	case c != nil && c.id == 0 && c.verifier != presented.verifier:
+		return nil, nfs4.ErrDelay // The recorded client may be a successor that has yet to reclaim.
 	case c == nil || c.id == 0:
 		return nil, nfs4.ErrNoEnt
 	case c.verifier != presented.verifier:

@@ -55,6 +55,14 @@ func TestTakeoverFromAnotherAddress(t *testing.T) {
 		f.connect(rebooted)
 		require.False(t, f.IsGraceActive())
 	})
+	t.Run("an update with another verifier waits for a client in grace", func(t *testing.T) {
+		f, _ := connectHolder(t)
+		f = restartServer(f, firstHost)
+		require.ErrorIs(t, getError(f.exchange(original, nfs4.ExchangeUpdateConfirmed)), nfs4.ErrNoEnt)
+		require.ErrorIs(t, getError(f.exchange(rebooted, nfs4.ExchangeUpdateConfirmed)), nfs4.ErrDelay)
+		f.connect(original)
+		require.ErrorIs(t, getError(f.exchange(rebooted, nfs4.ExchangeUpdateConfirmed)), nfs4.ErrNotSame)
+	})
 	t.Run("a client reclaims from a new address, which is then recorded", func(t *testing.T) {
 		f, _ := connectHolder(t)
 		f = restartServer(f, secondHost)
