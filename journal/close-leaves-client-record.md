@@ -13,5 +13,5 @@
 **Cost.** Beside a hung MDS, `Close` and an unmount take up to 9 s longer, and a command's exit up to 4 s.
 
 **Regression.** The independent test of this fix mounted again with the same `--client-name` while the first process's connection stalled. That process took its lost session for a restart, and its new
-session evicted the successor, whose job lost a lock and unsaved writes. Only a client with a generated name now recovers a session to end it. A named one leaves its record at a restarted MDS, as in
-the fourth release, until a client with that name connects or grace ends. `client/closing-mount-evicts-its-successor` failed 4 of 4 runs before.
+session evicted the successor, whose job lost a lock and unsaved writes. `client/closing-mount-evicts-its-successor` failed 4 of 4 runs before. At first only a client with a generated
+name recovered a session to end it, so a named one left its record at a restarted MDS. Now [no recovery evicts a successor](unmounted-client-evicts-successor.md), and every client ends in the same way.

@@ -8,4 +8,22 @@ A job on the new mount lost its lock and its unsaved writes.
 During its shutdown, a named client now first sends EXCHANGE_ID with `UPD_CONFIRMED_REC_A`, which changes nothing. `NFS4ERR_NOT_SAME` shows a successor, and ends the shutdown with an error that names it.
 The first version only closed the session, so the process waited for its timeout of 30 s. `client/remount-after-write-evicts-successor` failed 3 of 3 runs before.
 
-The cost is one round trip in such a recovery. A successor can still be evicted by a recovery that has another cause, such as an MDS restart, and that has already passed this check. That is known only from the code.
+## A check during the shutdown was not enough
+
+A run of CI then failed `client/closing-mount-evicts-its-successor` with a lost lock, and kept no log. Four ways to evict a successor were left:
+
+- A process that still serves has not begun its shutdown. That follows `umount -l`, and also a plain `umount` while another mount namespace has a copy of the mount. Many scripts that run beside this one make such
+  copies, which probably explains the failure.
+- The check came before the EXCHANGE_ID of the recovery, and a successor could start between them.
+- After an MDS restart, the check did not see the record of a successor that had yet to reconnect.
+- `Close` discards the state of abandoned calls under a new verifier, and made no check before that.
+
+A named client that has had a session now makes the check between every EXCHANGE_ID that gives a new client ID and its CREATE_SESSION. That order leaves no race: the check sees an earlier successor, and a later one's
+EXCHANGE_ID removes the unconfirmed ID. For a record in grace with another verifier, the MDS answers `NFS4ERR_DELAY`.
+
+A replaced client that is not shutting down logs a warning and waits, as when it is cut off, until the name is free. Failing for good was rejected: of two mounts that both wait for the cluster, the newer one can connect first.
+
+**Tests.** `client/detached-mount-evicts-its-successor` failed before with the message from CI. `TestRecoveryKeepsTheLockOfASuccessor` and `TestCloseAfterAnAbandonedCallKeepsTheLockOfASuccessor` failed too.
+`TestTakeoverFromAnotherAddress` has the answer in grace.
+
+**Cost.** One more round trip when a named client recovers after an MDS restart or the end of its lease. Calls on the older of two mounts with one name wait, where each used to evict the other in turn.

@@ -26,9 +26,15 @@ func TestCloseReleasesTheLeaseAtASlowServer(t *testing.T) {
 
 func TestCloseReleasesTheLeaseAtARestartedServer(t *testing.T) {
 	t.Parallel()
+	t.Run("default name", func(t *testing.T) { checkCloseAtRestartedServer(t, "") })
+	t.Run("given name", func(t *testing.T) { checkCloseAtRestartedServer(t, "host1") })
+}
+
+func checkCloseAtRestartedServer(t *testing.T, clientName string) {
+	t.Parallel()
 	cluster, dialer := harness.Start(t, clustertest.Options{}), new(harness.Dialer)
 	var clientLog bytes.Buffer
-	files := cluster.NewClient(client.Options{DialContext: dialer.DialContext, Logger: slog.New(slog.NewTextHandler(&clientLog, nil))})
+	files := cluster.NewClient(client.Options{Name: clientName, DialContext: dialer.DialContext, Logger: slog.New(slog.NewTextHandler(&clientLog, nil))})
 	dialer.Block(cluster.MDSAddresses()...)
 	cluster.RestartMDS()
 	dialer.Restore(cluster.MDSAddresses()...)

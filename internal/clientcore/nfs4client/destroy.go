@@ -13,8 +13,6 @@ import (
 const (
 	// destroyTimeout limits the wait for a server that is connected, but slow or recovering.
 	destroyTimeout = 10 * time.Second
-	// sharedOwnerRecoveryTimeout limits the wait for a running recovery, which may be waiting for a successor with the same owner ID.
-	sharedOwnerRecoveryTimeout = time.Second
 	// disconnectedTickCount is the number of consecutive silenceTicks without a connection that end Destroy.
 	disconnectedTickCount = 10
 )
@@ -29,18 +27,12 @@ func (s *Session) Destroy(ctx context.Context) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go s.cancelWhenDisconnected(ctx, cancel)
-	recoveryTimeout := destroyTimeout
-	if !s.config.HasUniqueOwnerID {
-		recoveryTimeout = sharedOwnerRecoveryTimeout
-	}
-	recoveryCtx, cancelRecovery := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancelRecovery()
 	for {
-		table, err := s.awaitTable(recoveryCtx)
+		table, err := s.awaitTable(ctx)
 		if err == nil {
 			err = s.endSession(ctx, table)
 		}
-		if !s.needsSessionToEnd(err) {
+		if !isSessionLost(nfs4.ToStatus(err)) {
 			if err != nil {
 				s.config.Logger.Info("leaving the lease to expire", "error", cmp.Or(context.Cause(ctx), err))
 			}
@@ -60,13 +52,7 @@ func (s *Session) cancelWhenDisconnected(ctx context.Context, cancel context.Can
 	}
 }
 
-// needsSessionToEnd reports whether a new session must follow the result err of endSession. A successor
-// with the same owner ID also makes the session seem lost.
-func (s *Session) needsSessionToEnd(err error) bool {
-	return s.config.HasUniqueOwnerID && isSessionLost(nfs4.ToStatus(err))
-}
-
-// endSession sets hasEnded, unless a new session must follow.
+// endSession sets hasEnded, unless the server has lost the session of table.
 func (s *Session) endSession(ctx context.Context, table *slotTable) error {
 	s.endMutex.Lock()
 	defer s.endMutex.Unlock()
@@ -74,7 +60,7 @@ func (s *Session) endSession(ctx context.Context, table *slotTable) error {
 	if errors.Is(err, nfs4.ErrClientIDBusy) {
 		err = s.discardState(ctx)
 	}
-	s.hasEnded = !s.needsSessionToEnd(err)
+	s.hasEnded = !isSessionLost(nfs4.ToStatus(err))
 	return err
 }
 
