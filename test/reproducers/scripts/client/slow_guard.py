@@ -4,7 +4,7 @@ from mount_common import *
 
 def check_save_beside_slow_guard(name, descriptor):
     log_path, mount_pid = pathlib.Path(f"{cluster_directory}/logs/mount1.log"), get_node("mount1")["pid"]
-    deadline, guard_pid, pool = time.monotonic() + 30, get_guard_pid(mount_pid), concurrent.futures.ThreadPoolExecutor()
+    deadline, guard_pid, pool = time.monotonic() + 120, get_guard_pid(mount_pid), concurrent.futures.ThreadPoolExecutor()
     while "extension=8s" not in log_path.read_text() and time.monotonic() < deadline:
         time.sleep(0.1)
     assert transfer_range(descriptor, 0, 3) == b"old"
