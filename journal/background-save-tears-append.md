@@ -14,6 +14,9 @@ Marking the rest as the continuation of a large append was not built: in a strea
 **A new bug**, found by the independent test of this fix: `fsync` took 5 s if no rest followed, as for a call that `RLIMIT_FSIZE` had shortened to a page boundary.
 An FSYNC, or a FLUSH of the same thread, now ends the wait (`client/whole-append-delays-fsync`).
 
+**Still open:** a `close` or an unlock by another thread waits (`client/shortened-append-delays-close`, an expected failure). Neither request holds the inode's lock, so it can also arrive between the two parts,
+and ending the wait there would save half an append.
+
 **An older one, still open**, from the same test: the kernel also ends a WRITE where the next page of the caller's buffer is not resident, at any offset. The mount does not expect a rest there,
 so another host's record landed inside 9 of 150 appends (`client/buffer-fault-splits-cached-append`, an expected failure). A fix must trace every cached append, and count its remaining bytes over several parts. It has not been tried.
 
