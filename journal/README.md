@@ -828,6 +828,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [verify read every hole](verify-reads-holes.md)
 - [`verify` reported a deleted file](verify-reports-deleted-file.md)
 - [verify reported a moved mirror](verify-reports-moved-mirror.md)
+- [verify reported the mirrors of a stalled server](verify-reports-stalled-server.md)
 - [An export rule with an IPv6 zone lost its options](export-rule-with-zone-loses-options.md)
 - [host add hung on a pipe](host-add-hangs-on-pipe.md)
 - [The documented migration left differences, and exposed its top directory](migration-leaves-differences.md)

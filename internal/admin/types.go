@@ -286,6 +286,9 @@ type MirrorSet struct {
 	Mirrors []MirrorHandle `json:"mirrors"`
 }
 
+// MaxStallDuration is how long the check of a mirror waits for a silent data server.
+const MaxStallDuration = 30 * time.Second
+
 // MirrorHandle locates one mirror.
 type MirrorHandle struct {
 	ServerName string    `json:"server_name"`
@@ -295,6 +298,8 @@ type MirrorHandle struct {
 	FailureDomain string `json:"failure_domain"`
 	// Handle is a signed NFSv3 read filehandle. It is empty if the server is offline.
 	Handle []byte `json:"handle"`
+	// IsStalled means that Handle is empty only because a server that may still be running has been silent for under MaxStallDuration.
+	IsStalled bool `json:"stalled,omitempty"`
 	// IsExtra marks a read-only mirror of a file with many readers. It does not count as redundancy.
 	IsExtra bool `json:"extra,omitempty"`
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -19,7 +20,9 @@ import (
 const (
 	maxChunkSize = 1 << 20
 	// readTimeout limits the read of one chunk, so that a hung data server is reported.
-	readTimeout = 30 * time.Second
+	readTimeout = admin.MaxStallDuration
+	// stallPollInterval is the time between two requests for the handles of a stalled server.
+	stallPollInterval = 500 * time.Millisecond
 	// maxRenewalCount allows for a series of export changes, each of which expires all read handles. A deleted object stays stale.
 	maxRenewalCount = 16
 )
@@ -60,7 +63,7 @@ type fileCheck struct {
 // readable mirrors agree; data is valid only during the call. A faulty mirror
 // is a problem in the result, and an error means that the check is incomplete.
 func (v *Verifier) CheckFile(ctx context.Context, file object.FileID, visit func(offset uint64, data []byte)) (FileResult, error) {
-	set, err := v.locator.GetMirrors(ctx, file)
+	set, err := v.waitForMirrors(ctx, file)
 	if err != nil {
 		return FileResult{}, err
 	}
@@ -106,6 +109,19 @@ func (v *Verifier) CheckFile(ctx context.Context, file object.FileID, visit func
 		}
 	}
 	return check.result, nil
+}
+
+// waitForMirrors is GetMirrors, and waits for a stalled server as a read does. The MDS takes a server for offline after about a second.
+func (v *Verifier) waitForMirrors(ctx context.Context, file object.FileID) (admin.MirrorSet, error) {
+	for {
+		set, err := v.locator.GetMirrors(ctx, file)
+		if err != nil || !slices.ContainsFunc(set.Mirrors, func(mirror admin.MirrorHandle) bool { return mirror.IsStalled }) {
+			return set, err
+		}
+		if !contexttime.Sleep(ctx, stallPollInterval) {
+			return set, context.Cause(ctx)
+		}
+	}
 }
 
 func hasRemovedMirror(previous, current admin.MirrorSet) bool {
@@ -223,7 +239,7 @@ func (c *fileCheck) findLastBlock(ctx context.Context, mirror mirrorio.Mirror, o
 // renewHandle reports whether it got a different handle for the cursor's
 // object. A handle expires with time and with a restart of its data server.
 func (c *fileCheck) renewHandle(ctx context.Context, cursor *mirrorCursor) bool {
-	set, err := c.verifier.locator.GetMirrors(ctx, c.file)
+	set, err := c.verifier.waitForMirrors(ctx, c.file)
 	if err != nil {
 		return false
 	}

@@ -1,6 +1,8 @@
 package serverregistry
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -13,7 +15,7 @@ const offlineRecordInterval = time.Second
 // failovers do not postpone Config.DeadTimeout. It needs s.mutex.
 func (s *server) recordOutage(cause error) {
 	record := &s.record
-	s.failureTime = time.Now()
+	s.failureTime, s.refusesConnections = time.Now(), errors.Is(cause, syscall.ECONNREFUSED)
 	if s.downTime.IsZero() {
 		s.downTime = time.Now().Add(-record.OfflineDuration)
 		record.OutageEpoch = s.registry.AllocateEpoch()

@@ -143,6 +143,8 @@ type View struct {
 	AreFlushesRecorded bool
 	// DownTime is when the server became unreachable, or zero. After a change of leader it can be later.
 	DownTime time.Time
+	// RefusesConnections means that the latest failed contact found no process at the server's address.
+	RefusesConnections bool
 	// Health is the latest probe reply.
 	Health control.ProbeReply
 	// Disk is zero until the server has described it in this term.
@@ -202,6 +204,8 @@ type server struct {
 	receiptSequence *metastore.Counter
 	// downTime is when the server became unreachable; zero while it is up or not yet tried.
 	downTime time.Time
+	// refusesConnections is View.RefusesConnections.
+	refusesConnections bool
 	// failureTime is that of the latest failed contact in this term, or zero.
 	failureTime time.Time
 }
@@ -260,7 +264,7 @@ func (s *server) publish() {
 		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk, mustConfirm: record.mustConfirm(),
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
-	view.DownTime, view.failureTime = s.downTime, s.failureTime
+	view.DownTime, view.failureTime, view.RefusesConnections = s.downTime, s.failureTime, s.refusesConnections
 	view.HasSlowDisk, view.LinkFault = s.isSlow, s.linkFault
 	view.confirmedRuns = record.listConfirmedRuns()
 	view.areAllRunsConfirmed = record.UnconfirmedBoot == 0
