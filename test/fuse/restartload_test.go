@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,8 +62,24 @@ func TestJobsAndNightlyLoadSurviveRestarts(t *testing.T) {
 	jobs.finish()
 	report := awaitReport()
 	require.Positive(t, report.CheckedByteCount)
+	cluster.evictExitedClients()
 	cluster.verifyMirrors()
 	t.Logf("%d restarts, %.0f saved writes/s, %d bytes checked", restartCount, report.SavedWritesPerSecond, report.CheckedByteCount)
+}
+
+// evictExitedClients ends the grace of all clients but the mounts. The benchmark's clients can exit during a restart.
+// With the MDS down they cannot release their leases, and it waits a whole grace period for them.
+func (c *mountedCluster) evictExitedClients() {
+	waitUntil(c.t, "only mounts are in grace", func() bool {
+		status, err := c.Admin().GetStatus(c.t.Context())
+		exitedNames := slices.DeleteFunc(status.Grace.MissingClients, func(name string) bool {
+			return slices.ContainsFunc(c.NodesOfKind(localcluster.KindMount), func(mount localcluster.Node) bool { return mount.Name == name })
+		})
+		for _, name := range exitedNames {
+			c.t.Logf("evicting %s: %v", name, c.Admin().EvictClient(c.t.Context(), name))
+		}
+		return err == nil && len(exitedNames) == 0
+	})
 }
 
 func isClosed(channel <-chan struct{}) bool {

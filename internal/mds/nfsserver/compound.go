@@ -69,6 +69,8 @@ type compound struct {
 	hasReplayRecord bool
 	// isReplyHeld means that the reply must wait for the log witnesses.
 	isReplyHeld bool
+	// isChangeRunning means that the current operation is counted in session.ChangeCounts.Running.
+	isChangeRunning bool
 	// finishBarrierOperation, if set, runs when the reply is sent.
 	finishBarrierOperation func()
 	// mayFollowSkippedFlush means that the request may have waited for a size refresh, during which an exit skips its flush.
@@ -159,8 +161,8 @@ func (c *compound) sendReply(durabilityErr error) {
 	if c.finishBarrierOperation != nil {
 		c.finishBarrierOperation()
 	}
-	if c.isReplyHeld {
-		c.peer.heldReplyCount.Add(-1)
+	if c.isReplyHeld && c.hasRequest {
+		c.request.GetChangeCounts().Held.Add(-1)
 	}
 	if durabilityErr == nil {
 		c.rpcRequest.SendReply()
@@ -302,6 +304,7 @@ func (c *compound) executeFrom(firstIndex int) {
 				c.holdReplyOfChange(op.args)
 				c.maskDirectoryChanges(result)
 			}
+			c.endRunningChange()
 		}
 		c.reply.AppendResult(op.opcode, status, result)
 		if c.getReplySpace() < 0 {

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
@@ -35,8 +34,6 @@ type peer struct {
 	isForwarded bool
 	// pendingReplies counts the compounds that wait for durability.
 	pendingReplies *sync.WaitGroup
-	// heldReplyCount counts the compounds with isReplyHeld.
-	heldReplyCount *atomic.Int32
 	// compoundsByUser runs the compounds that cannot run inline. Each user of each client thus gets
 	// an equal share of a saturated server, whatever the number of its requests.
 	compoundsByUser *goroutine.FairQueue[uint32]
@@ -51,7 +48,7 @@ func (s *Server) ServeConnection(
 ) {
 	ctx = requesthold.WithLimit(ctx)
 	client := peer{host: connlimit.GetHost(transport), access: access, pendingReplies: new(sync.WaitGroup), compoundsByUser: new(goroutine.FairQueue[uint32])}
-	client.isForwarded, client.heldReplyCount = proxy.IsForwarded(transport), new(atomic.Int32)
+	client.isForwarded = proxy.IsForwarded(transport)
 	client.certificate = certificate
 	defer client.pendingReplies.Wait()
 	defer client.compoundsByUser.WaitForTasks()

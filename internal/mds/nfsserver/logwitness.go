@@ -7,6 +7,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/requesthold"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -36,10 +37,10 @@ func findOpenWithoutSize(arguments nfs4.Args) (*nfs4.OpenArgs, bool) {
 // checkLogWitnesses refuses a change whose reply would occupy a slot for the whole outage of a data server. The
 // server may not have noticed that outage yet, so held replies must always leave half of the slots to reads.
 func (c *compound) checkLogWitnesses(arguments nfs4.Args) error {
-	if c.logWitnesses == nil || c.replayed != nil || !isAcknowledgedChange(arguments) {
+	if c.logWitnesses == nil || !c.hasRequest || !isAcknowledgedChange(arguments) {
 		return nil
 	}
-	hasSlot := c.isReplyHeld || c.peer.heldReplyCount.Load() <= int32(c.request.Result.HighestSlotID/2)
+	hasSlot := c.isReplyHeld || c.countPrecedingChanges(arguments) <= int32(c.request.Result.HighestSlotID/2)
 	acceptsChanges := c.logWitnesses.AcceptsChanges()
 	isAllowed := hasSlot && acceptsChanges
 	switch arguments.(type) {
@@ -65,11 +66,34 @@ func (c *compound) checkLogWitnesses(arguments nfs4.Args) error {
 	return nfs4.ErrDelay
 }
 
-func (c *compound) holdReply() {
-	if !c.isReplyHeld {
-		c.isReplyHeld = true
-		c.peer.heldReplyCount.Add(1)
+// countPrecedingChanges returns the number of the session's other requests whose reply is held or is about to be.
+// It counts the operation as running until endRunningChange, or else concurrent ones would all find the same free slot.
+func (c *compound) countPrecedingChanges(arguments nfs4.Args) int32 {
+	counts := c.request.GetChangeCounts()
+	switch arguments.(type) {
+	case *nfs4.LayoutGetArgs, *nfs4.LayoutCommitArgs, *nfs4.AnnounceAppendArgs, *nfs4.CommitSupersededArgs, *nfs4.WriteArgs:
+		return counts.Held.Load() // A running change may be waiting for them.
 	}
+	c.isChangeRunning = true
+	// The requests that wait for a file have their own limit, and must not block the changes of other files.
+	runningCount := max(0, counts.Running.Add(1)-1-requesthold.GetLongCount(c.ctx))
+	return runningCount + counts.Held.Load()
+}
+
+// endRunningChange follows holdReplyOfChange, so that a successful change is always in one of the counts.
+func (c *compound) endRunningChange() {
+	if c.isChangeRunning {
+		c.isChangeRunning = false
+		c.request.GetChangeCounts().Running.Add(-1)
+	}
+}
+
+func (c *compound) holdReply() {
+	if !c.isReplyHeld && c.hasRequest {
+		c.request.IsReplyHeld = true
+		c.request.GetChangeCounts().Held.Add(1)
+	}
+	c.isReplyHeld = true
 }
 
 // holdReplyOfChange follows the success of an operation.
@@ -79,9 +103,10 @@ func (c *compound) holdReplyOfChange(arguments nfs4.Args) {
 	}
 }
 
-// holdReplyOfRetry covers a cached reply, whose first transmission may still be held.
+// holdReplyOfRetry covers a cached reply, whose first transmission may still be held. That of a refused
+// change is not held, because no limit applies to its slot.
 func (c *compound) holdReplyOfRetry() {
-	if slices.ContainsFunc(c.operations, func(op operation) bool { return isAcknowledgedChange(op.args) }) {
+	if c.request.IsReplyHeld {
 		c.holdReply()
 	}
 }

@@ -33,6 +33,7 @@ type session struct {
 	isDestroyed     atomic.Bool
 	// referenceCount counts the executing requests, plus 1 until destruction.
 	referenceCount atomic.Int32
+	changeCounts   ChangeCounts
 
 	backchannel backchannel
 	// bindings is replaced under bindingMutex, never modified.

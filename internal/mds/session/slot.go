@@ -35,6 +35,8 @@ type slot struct {
 	replyTime time.Time
 	// reply is empty if the last reply was not cached.
 	reply []byte
+	// isReplyHeld is Request.IsReplyHeld of the latest new request.
+	isReplyHeld bool
 	// layoutFile is the file of the last LAYOUTGET in the request layoutSequenceID, or
 	// zero if the slot's latest request has none. Callbacks read both without the mutex.
 	layoutFile       atomic.Uint64
@@ -64,6 +66,9 @@ type Request struct {
 	// CachedReply is the reply to a retry, or empty if it was not cached. It is
 	// valid until EndRequest.
 	CachedReply []byte
+	// IsReplyHeld means that the reply must wait for the log witnesses. The caller sets it
+	// before EndRequest, and a retry has the value of its first transmission.
+	IsReplyHeld bool
 
 	session   *session
 	slot      *slot
@@ -127,7 +132,7 @@ func (r *Request) occupySlot(sequenceID uint32, fingerprint uint64) error {
 	case !r.session.acquireReference():
 		return nfs4.ErrBadSession
 	case r.IsRetry:
-		r.CachedReply = slot.reply
+		r.CachedReply, r.IsReplyHeld = slot.reply, slot.isReplyHeld
 	default:
 		slot.sequenceID, slot.isUsed, slot.fingerprint = sequenceID, true, fingerprint
 		slot.layoutFile.Store(0)
@@ -138,7 +143,7 @@ func (r *Request) occupySlot(sequenceID uint32, fingerprint uint64) error {
 // EndRequest caches a copy of reply, renews the lease and frees the slot.
 func (m *Manager) EndRequest(request *Request, reply []byte) {
 	if slot := request.slot; !request.IsRetry {
-		slot.replyTime = time.Now()
+		slot.replyTime, slot.isReplyHeld = time.Now(), request.IsReplyHeld
 		previousBytes := slot.getLargeReplyBytes()
 		if cap(slot.reply) > alwaysCachedReplySize {
 			slot.reply = nil // One large reply must not keep its memory forever.
