@@ -1,0 +1,24 @@
+# Held replies took all of a host's slots in spite of their limit
+
+**Found by** a run of CI, in which `mds/held-replies-fill-session` failed once.
+
+**Symptom.** One of two data servers fails while 200 jobs of a host each make a directory. That host then reads nothing until the server returns.
+
+**Cause.** Replies that wait for a log witness may take [half of a session's slots](undetected-metadata-rollbacks.md#reads-beside-an-unacknowledged-change). That limit had three gaps.
+CI's output does not show which one it met.
+
+| Gap | Measured, with a limit of 64 and 108 slots for a user | Fix |
+|---|---|---|
+| A change was counted only after it had run, so concurrent ones all found the same free slot. | Up to 108 changes ran. | It counts from its admission. |
+| The count belonged to the connection, and a client reconnects beside a silent MDS. | 100 changes ran. | It belongs to the session. |
+| Every retry of a change was held, also that of a refused one. | 64 changes ran, and 108 slots were taken. | A retry is held only if its first transmission was. |
+
+Requests that wait for a file are not counted as running, because 64 truncates behind a dead client would otherwise block that host's other changes.
+Layout requests and commits ignore the running changes, which may be waiting for them. A burst of those can still exceed the limit.
+
+**Tests.** `TestConcurrentChangesHoldAtMostHalfOfTheSlots` and two cases of `TestReconnectionHoldsNoFurtherSlots` failed before.
+On real processes, with the MDS paused for 4.5 s just after the jobs' start, the read was blocked in 10 of 26 runs before, and in 0 of 16 after.
+
+**Failed attempts.** Random pauses of the script's processes blocked no read in over 60 runs. Counting the directories that had been made showed the first gap.
+
+**Cost.** A Linux host with `nconnect` now has 32 changes in flight in all, and not on each connection, before further ones are repeated after 100 ms. That was not timed.
