@@ -126,6 +126,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [Sequence witnesses that returned late confirmed nothing](late-witness-confirms-nothing.md)
 - [A data server that resumed from a live snapshot served old data](live-snapshot-serves-stale-data.md)
 - [Changes that waited for a log witness blocked reads](log-witness-blocks-reads.md)
+- [Held replies took all of a host's slots in spite of their limit](held-replies-exceed-their-limit.md)
 - [A planned stop of one of two domains blocked changes](maintenance-keeps-log-witness.md)
 - [A data server served for half a second without sequence witnesses](new-run-lacks-sequence-witnesses.md)
 - [A host from a snapshot confirmed its own disk](old-host-confirms-its-own-disk.md)
