@@ -73,7 +73,9 @@ func (c *compound) executeOrderedGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrR
 	defer release()
 	result, err := c.executeGetAttr(args)
 	if err == nil && !c.attributeBarriers.AdmitGetAttr(barrier, c.startTime) {
-		return nil, nfs4.ErrDelay
+		// After NFS4ERR_DELAY, Linux would double its backoff until each retry follows the end of the wait for it.
+		time.Sleep(attributebarrier.RefusalDelay)
+		return nil, errRetryAtOnce
 	}
 	return result, err
 }

@@ -2,7 +2,7 @@
 //
 // After its RENAME, REMOVE, SETXATTR or REMOVEXATTR of a file, Linux sets an attribute barrier: it discards the size from each
 // GETATTR that it began earlier. An append sends only one GETATTR, and would then write at the cached size.
-// So a GETATTR that may overlap such an operation gets NFS4ERR_DELAY, and further operations wait for its retry.
+// So a GETATTR that may overlap such an operation is refused, and further operations wait for its retry.
 // The file that a RENAME replaces gets a barrier too, as does one whose silly-renamed link is closed.
 package attributebarrier
 
@@ -15,12 +15,13 @@ import (
 )
 
 const (
+	// RefusalDelay precedes the reply to a refused GETATTR, which Linux then retries at once. It exceeds replyProcessingMargin.
+	RefusalDelay = 100 * time.Millisecond
 	// replyProcessingMargin is the time allowed for a reply to reach the process that waits for it.
-	// It is shorter than the 100 ms after which Linux first retries.
 	replyProcessingMargin = 50 * time.Millisecond
 	// getAttrRetryTimeout limits how long an operation waits for the retry of a refused GETATTR.
 	getAttrRetryTimeout = time.Second
-	// minRetryWait covers the first two backoffs of Linux, because an admitted GETATTR may be another process's.
+	// minRetryWait covers two retries, because an admitted GETATTR may be another process's.
 	minRetryWait = 250 * time.Millisecond
 )
 
@@ -39,7 +40,7 @@ type Barrier struct {
 	refusalEndTime time.Time
 	// admissionTime is the earliest start of another operation.
 	admissionTime time.Time
-	// lastRefusalTime is when a GETATTR last got NFS4ERR_DELAY.
+	// lastRefusalTime is when a GETATTR was last refused.
 	lastRefusalTime time.Time
 }
 
