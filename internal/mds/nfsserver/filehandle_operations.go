@@ -116,7 +116,7 @@ func (c *compound) executeLookup(name string) error {
 		return err
 	}
 	location := namespace.Location{Directory: directory, Name: name}
-	if inode.NameRemovalCount > 0 && c.isCachedByLinux(&inode) && c.nameHistory.RefuseLookup(c.startTime, c.client, location) {
+	if c.replayed == nil && c.isCachedByLinux(&inode) && c.nameHistory.RefuseLookup(c.startTime, c.client, location, &inode) {
 		return nfs4.ErrStale
 	}
 	c.setCurrentNamedFile(&inode)

@@ -48,6 +48,25 @@ func (o *opening) recordNamedOpen(err error) {
 	o.nameHistory.RecordNamedOpen(time.Now(), o.client, file)
 }
 
+// recordRefusedOpen follows the refusal of an OPEN of file by filehandle.
+func (o *opening) recordRefusedOpen(file object.FileID) {
+	if o.request.Access&openstate.ShareWrite != 0 {
+		o.nameHistory.RecordRefusedOpen(time.Now(), o.client, file)
+	}
+}
+
+// recordAcceptedOpen follows a successful OPEN, before which current was the current file.
+func (o *opening) recordAcceptedOpen(current object.FileID) {
+	if !o.profile.Has(clientstate.CachesNames) || o.request.IsReclaim || o.request.IsRecovery {
+		return
+	}
+	var location namespace.Location
+	if o.args.Claim == nfs4.ClaimNull {
+		location = namespace.Location{Directory: current, Name: o.args.Name}
+	}
+	o.nameHistory.RecordOpen(time.Now(), o.client, o.request.File, location, o.request.Access&openstate.ShareWrite != 0)
+}
+
 // getExpectedType returns the type of the file that a REMOVE may remove from location.
 func (c *compound) getExpectedType(location namespace.Location) (namespace.FileType, error) {
 	if c.typeVerified.location == location {
@@ -97,7 +116,8 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 // Beside a reader, that OPEN already counts as a writer, for which Linux keeps them. Its repetition by name does not.
 func (o *opening) refuseOutdatedPages(inode *namespace.Inode) bool {
 	// A denied open discards nothing. The host may have accepted the current change attribute beside an earlier writer.
-	return o.isSystemCall() && o.checkOpenable(inode) == nil && o.opens.RefuseWriterOnce(o.client, inode.ID) && o.incrementChange(inode.ID) == nil
+	return o.isSystemCall() && o.checkOpenable(inode) == nil && !o.nameHistory.AwaitsRepetition(time.Now(), o.client, inode.ID) &&
+		o.opens.RefuseWriterOnce(o.client, inode.ID) && o.incrementChange(inode.ID) == nil
 }
 
 // isLinuxTruncateByName reports whether a SETATTR with mask comes from O_TRUNC or truncate. That of ftruncate also has the mtime.

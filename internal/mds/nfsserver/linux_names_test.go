@@ -7,6 +7,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func TestLinuxLooksUpANameWithANewTypeBeforeItsRemoval(t *testing.T) {
@@ -52,6 +53,48 @@ func TestOnlyTheLinuxHostThatUnlinkedAFileReopensItForWriting(t *testing.T) {
 	remover.mustOpen(file, args)
 	_, status := other.tryOpen(file, args)
 	require.Equal(t, nfs4.ErrStale, status)
+}
+
+// tryOpenForCall sends the OPEN of a Linux system call. current is the file or, for a name, its directory.
+func (c *testClient) tryOpenForCall(current object.FileID, name string, access nfs4.ShareAccess) (nfs4.StateID, nfs4.Status) {
+	args := &nfs4.OpenArgs{Name: name, ShareAccess: access}
+	if name == "" {
+		args.Claim = nfs4.ClaimFH
+	}
+	var result nfs4.OpenResult
+	getAttributes := newOperation(&nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrSize, nfs4.AttrMDSThreshold)}, new(nfs4.GetAttrResult))
+	status := c.call(putFile(current), newOperation(args, &result), getAttributes)
+	return result.StateID, status
+}
+
+func TestRepeatedOpenForWritingIsAcceptedBesideANewReader(t *testing.T) {
+	server := newTestServer(t)
+	linux := server.connect("Linux NFSv4.2 host")
+	file := server.connect("other").createFile("log").file
+	for _, expected := range []nfs4.Status{nfs4.ErrStale, nfs4.OK} {
+		reader, status := linux.tryOpenForCall(namespace.RootID, "log", nfs4.ShareAccessRead)
+		require.Equal(t, nfs4.OK, status)
+		_, status = linux.tryOpenForCall(file, "", nfs4.ShareAccessWrite)
+		if require.Equal(t, expected, status); status == nfs4.ErrStale {
+			linux.closeFile(testOpen{file: file, stateID: reader})
+		}
+	}
+}
+
+func TestFinalAttemptOfAnOpenIsMadeToOpenByName(t *testing.T) {
+	server := newTestServer(t)
+	linux, other := server.connect("Linux NFSv4.2 host"), server.connect("other")
+	root := putFile(namespace.RootID)
+	file := other.createFile("staged").file
+	other.mustCall(root, newOperation(&nfs4.SaveFHArgs{}, nil), newOperation(&nfs4.RenameArgs{OldName: "staged", NewName: "log"}, new(nfs4.RenameResult)))
+	// After each refusal of one call, a concurrent call caches the name again.
+	for _, expectedLookupStatus := range []nfs4.Status{nfs4.OK, nfs4.ErrStale} {
+		_, status := linux.tryOpenForCall(file, "", nfs4.ShareAccessWrite)
+		require.Equal(t, nfs4.ErrStale, status)
+		_, status = linux.tryOpenForCall(namespace.RootID, "log", nfs4.ShareAccessWrite)
+		require.Equal(t, nfs4.OK, status)
+		require.Equal(t, expectedLookupStatus, linux.call(root, newOperation(&nfs4.LookupArgs{Name: "log"}, nil)))
+	}
 }
 
 func TestOneLookupIsRefusedAfterTheRefusalOfAPath(t *testing.T) {

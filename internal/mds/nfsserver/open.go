@@ -93,6 +93,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	if o.request.IsReclaim && o.request.Access&openstate.ShareWrite != 0 && args.ShareAccess&nfs4.ShareAccessUnsavedWrites != 0 {
 		c.layouts.RecordUnsavedWrites(c.client, o.request.File)
 	}
+	o.recordAcceptedOpen(current)
 	c.setCurrentFile(o.request.File)
 	c.current.stateID = o.result.StateID
 	c.current.openCause = o.getCause()
@@ -153,6 +154,7 @@ func (o *opening) openByHandle(file object.FileID) error {
 		restoresExpiredOpen := o.profile.Has(clientstate.RecoversLazily) && o.isStateRecovery() &&
 			o.opens.HasExpiredOpenByOwner(file, o.sessions.GetOwnerID(o.client))
 		if !restoresExpiredOpen && o.isCachedNameStale(&inode) {
+			o.recordRefusedOpen(file)
 			return nfs4.ErrStale
 		}
 		err = o.checkOpenable(&inode)

@@ -52,7 +52,6 @@ func (f *file) addWriter(h *holder, o *open) {
 	f.hadWriter = true
 	f.writerGeneration++
 	o.writers.generation++
-	h.awaitsRepetition = false
 	for _, writers := range []*writerSnapshot{h.writers, h.refusedWriters} {
 		if writers != nil {
 			writers.generation++

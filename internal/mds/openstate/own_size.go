@@ -42,12 +42,12 @@ func (f *file) mayHaveOutdatedPages(h *holder) bool {
 }
 
 // RefuseWriterOnce reports whether another client is known to have had a file open for writing since client, which
-// only reads it, has opened it or was last refused. It returns false until an OPEN for writing has followed a refusal.
+// only reads it, has opened it or was last refused.
 func (t *Table) RefuseWriterOnce(client clientstate.Key, id object.FileID) (isRefused bool) {
 	t.visitHolder(client, id, func(f *file, h *holder) {
 		writers := cmp.Or(h.refusedWriters, h.writers)
-		if isRefused = !h.awaitsRepetition && writers != nil && *writers != (writerSnapshot{generation: f.writerGeneration}); isRefused {
-			h.refusedWriters, h.awaitsRepetition = new(f.snapshotWriters(nil)), true
+		if isRefused = writers != nil && *writers != (writerSnapshot{generation: f.writerGeneration}); isRefused {
+			h.refusedWriters = new(f.snapshotWriters(nil))
 		}
 	})
 	return isRefused

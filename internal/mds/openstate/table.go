@@ -161,8 +161,6 @@ type holder struct {
 	writers *writerSnapshot
 	// refusedWriters is writers as of the latest refusal by RefuseWriterOnce, or nil.
 	refusedWriters *writerSnapshot
-	// awaitsRepetition means that no OPEN for writing has followed that refusal.
-	awaitsRepetition bool
 	// unlinkRemovalCount is the file's NameRemovalCount after the client has removed its last name, or zero.
 	unlinkRemovalCount uint32
 	// revealed is the newest size that the client has received.

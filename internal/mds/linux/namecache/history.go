@@ -43,6 +43,7 @@ type History struct {
 	historyByFile                    *lru.Map[object.FileID, *fileHistory]
 	observationTimes                 *lru.Map[observation, time.Time]
 	precedingRefusals                *lru.Map[clientstate.Key, *RefusalRound]
+	refusedOpensByFile               *lru.Map[hostFile, *refusedOpens]
 	// refusedNameTimes holds the names whose next LOOKUP is refused.
 	refusedNameTimes *lru.Map[observation, time.Time]
 }
@@ -120,12 +121,13 @@ type observation struct {
 // NewHistory returns the history of a new term.
 func NewHistory() *History {
 	return &History{
-		directoryRemovals: newRemovalTable(),
-		otherRemovals:     newRemovalTable(),
-		historyByFile:     lru.NewMap[object.FileID, *fileHistory](nameHistoryLength),
-		observationTimes:  lru.NewMap[observation, time.Time](4 * nameHistoryLength),
-		precedingRefusals: lru.NewMap[clientstate.Key, *RefusalRound](nameHistoryLength),
-		refusedNameTimes:  lru.NewMap[observation, time.Time](nameHistoryLength),
+		directoryRemovals:  newRemovalTable(),
+		otherRemovals:      newRemovalTable(),
+		historyByFile:      lru.NewMap[object.FileID, *fileHistory](nameHistoryLength),
+		observationTimes:   lru.NewMap[observation, time.Time](4 * nameHistoryLength),
+		precedingRefusals:  lru.NewMap[clientstate.Key, *RefusalRound](nameHistoryLength),
+		refusedOpensByFile: lru.NewMap[hostFile, *refusedOpens](nameHistoryLength),
+		refusedNameTimes:   lru.NewMap[observation, time.Time](nameHistoryLength),
 	}
 }
 

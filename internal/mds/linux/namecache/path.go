@@ -38,11 +38,8 @@ func (h *History) RecordRefusedName(now time.Time, client clientstate.Key, locat
 	putRecent(h.refusedNameTimes, observation{client, location}, now)
 }
 
-// RefuseLookup reports whether a LOOKUP is the first after RecordRefusedName. The call's final attempt sends one if a concurrent call
-// has cached the name. The refusal costs no attempt, and makes it open by name, where an OPEN by filehandle could fail the call.
-func (h *History) RefuseLookup(now time.Time, client clientstate.Key, location namespace.Location) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+// takeRefusedName reports whether a LOOKUP is the first after RecordRefusedName, which the call's final attempt follows.
+func (h *History) takeRefusedName(now time.Time, client clientstate.Key, location namespace.Location) bool {
 	refusalTime, found := h.refusedNameTimes.Remove(observation{client, location})
 	return found && now.Sub(refusalTime) < pathWalkTimeout
 }
