@@ -6,6 +6,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/namecache"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/stalls"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -101,7 +102,10 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 		IsWrite: o.request.Access&openstate.ShareWrite != 0, IsUnlinked: isUnlinked, IsOpen: heldAccess != 0,
 	}
 	o.nameHistory.AddForgottenRemovals(inode)
-	verdict := o.nameHistory.AwaitVerdict(&attempt)
+	ctx, sessions, client := o.ctx, o.sessions, o.client // The function below outlasts the compound.
+	verdict := o.nameHistory.AwaitVerdict(&attempt, func(duration, timeout time.Duration) {
+		stalls.AwaitRunningTime(ctx, sessions, client, duration, timeout)
+	})
 	if verdict == namecache.VerdictUnknown && isUnlinked {
 		return true
 	}

@@ -70,11 +70,11 @@ func (h *History) evaluateOpen(now time.Time, attempt *OpenAttempt) Verdict {
 		return VerdictAccept
 	case round.hasWaiter && !round.hasJudgedWaiter && now.Sub(round.deadline) < pathWalkTimeout:
 		return verdictWait // A new round would refuse the repetitions of the waiters.
-	case round.isUnnamed && attempt.PrecedingRefusal == round && round.removalCount == history.removalCount && now.Sub(round.deadline) < pathWalkTimeout:
+	case round.isUnnamed && attempt.PrecedingRefusal == round && round.removalCount == history.removalCount && round.awaitsRepetitions(now):
 		round.hasRefusedWaiter = false // This is the call's final attempt, so no later OPEN needs the exemption.
 		attempt.IsUnnamed = true
 		return VerdictAccept
-	case round.hasRefusedWaiter && now.Sub(round.deadline) < pathWalkTimeout,
+	case round.hasRefusedWaiter && round.awaitsRepetitions(now),
 		round.verifiedTruncateCount > 0 && now.Sub(round.exemptionTime) < pathWalkTimeout:
 		round.exemptionTime = now
 		return VerdictAccept // A third refusal would fail the call.
@@ -207,12 +207,37 @@ func (h *History) hasObservedRemoval(client clientstate.Key, removal nameRemoval
 	})
 }
 
+// AwaitHost returns once the host of an OPEN has run for duration, or after timeout.
+type AwaitHost func(duration, timeout time.Duration)
+
 // AwaitVerdict returns the answer to attempt, which is never verdictWait.
-func (h *History) AwaitVerdict(attempt *OpenAttempt) Verdict {
-	for {
-		if verdict := h.evaluateOpen(time.Now(), attempt); verdict != verdictWait {
-			return verdict
-		}
+func (h *History) AwaitVerdict(attempt *OpenAttempt, awaitHost AwaitHost) Verdict {
+	verdict := h.evaluateOpen(time.Now(), attempt)
+	for ; verdict == verdictWait; verdict = h.evaluateOpen(time.Now(), attempt) {
 		time.Sleep(pollInterval)
 	}
+	if verdict == VerdictRefuse && attempt.round != nil && attempt.IsWrite {
+		h.holdRound(attempt.round, awaitHost)
+	}
+	return verdict
+}
+
+// holdRound keeps the time for the repetitions of refused waiters from ending in a stall, for at most repeatedCallTimeout. It does not block.
+func (h *History) holdRound(round *RefusalRound, awaitHost AwaitHost) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if round.isHeld {
+		return
+	}
+	round.isHeld = true
+	go func() {
+		awaitHost(pathWalkTimeout, repeatedCallTimeout)
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		round.isHeld = false
+	}()
+}
+
+func (r *RefusalRound) awaitsRepetitions(now time.Time) bool {
+	return r.isHeld || now.Sub(r.deadline) < pathWalkTimeout
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
@@ -78,6 +79,16 @@ func (m *Meter) TakeSample(ctx context.Context, now time.Time, sessions Sessions
 	}
 	m.totalDuration = m.endedDuration + max(0, now.Sub(m.activeTime)-maxMessageInterval)
 	return Sample{TotalDuration: m.totalDuration, CurrentDuration: m.totalDuration - m.endedDuration}
+}
+
+// AwaitRunningTime returns once host has run for duration, or after maxWait. It counts samples, so a pause of this process does not count either.
+func AwaitRunningTime(ctx context.Context, sessions Sessions, host clientstate.Key, duration, maxWait time.Duration) {
+	var meter Meter
+	for deadline := time.Now().Add(maxWait); duration > 0 && time.Now().Before(deadline) && contexttime.Sleep(ctx, pingInterval); {
+		if meter.TakeSample(ctx, time.Now(), sessions, host).CurrentDuration == 0 {
+			duration -= pingInterval
+		}
+	}
 }
 
 func (m *Meter) pingHost(ctx context.Context, sessions Sessions, host clientstate.Key) {
