@@ -68,10 +68,12 @@ func (m *Meter) TakeSample(ctx context.Context, now time.Time, sessions Sessions
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !isObservable || m.activeTime.IsZero() {
-		activeTime, m.isDraining = now, false
+		m.activeTime, m.endedDuration, m.isDraining = now, m.totalDuration, false
 	}
 	if !m.isDraining && activeTime.After(m.activeTime) {
-		m.activeTime, m.endedDuration = activeTime, m.totalDuration
+		// No sample has seen a silence that a pause of this process has caused.
+		unseenStall := activeTime.Sub(m.activeTime) - maxMessageInterval
+		m.activeTime, m.endedDuration = activeTime, max(m.totalDuration, m.endedDuration+unseenStall)
 	}
 	if isObservable && !m.isPinging && now.Sub(m.activeTime) >= pingInterval && now.Sub(m.pingTime) >= pingInterval {
 		m.isPinging, m.pingTime = true, now

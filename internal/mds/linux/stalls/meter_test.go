@@ -70,3 +70,12 @@ func TestMeterCountsOnlyTimeInWhichHostCannotWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseOfTheServerCountsAlthoughAMessagePrecedesTheNextSample(t *testing.T) {
+	const pauseDuration = 3 * time.Second
+	var meter Meter
+	host, now := new(fakeHost), time.Now()
+	meter.TakeSample(t.Context(), now, host, 1)
+	host.receiveTime = now.Add(pauseDuration)
+	require.Equal(t, Sample{TotalDuration: pauseDuration - maxMessageInterval}, meter.TakeSample(t.Context(), host.receiveTime, host, 1))
+}
