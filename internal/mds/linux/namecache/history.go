@@ -74,6 +74,8 @@ type nameRemoval struct {
 	client   clientstate.Key
 	location namespace.Location
 	time     time.Time
+	// creationTime is that of the removed name, or zero if it is unknown.
+	creationTime time.Time
 }
 
 func (r nameRemoval) isForgotten() bool { return r.location.Directory == 0 }
@@ -154,9 +156,9 @@ func (h *History) RecordCreation(now time.Time, location namespace.Location) {
 
 // RecordRemoval records that client has removed, replaced or renamed file at location.
 func (h *History) RecordRemoval(now time.Time, client clientstate.Key, location namespace.Location, file namespace.TypedID) {
-	removal := nameRemoval{client, location, now}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	removal := nameRemoval{client, location, now, h.observationTimes.Peek(observation{nameCreator, location})}
 	h.selectRemovals(file.Type == namespace.TypeDirectory).putRemoval(removal)
 	h.addRemovals(file.ID, removal, 1)
 }
@@ -249,9 +251,9 @@ func (h *History) getResolutionTime(client clientstate.Key, location namespace.L
 
 // hasNeverSeenName reports whether the observations of client cover the whole lifetime of a removed name, and none is of that name.
 func (h *History) hasNeverSeenName(client clientstate.Key, removal nameRemoval) bool {
-	// No later observation is evicted before that of the creation.
+	// No later observation is evicted before that of the creation, unless another file has taken the name since.
 	creationTime, firstTime := h.observationTimes.Peek(observation{nameCreator, removal.location}), h.getObservationTime(client, firstObservation)
-	isComplete := !firstTime.IsZero() && firstTime.Before(creationTime) && creationTime.Before(removal.time)
+	isComplete := !firstTime.IsZero() && firstTime.Before(creationTime) && creationTime.Equal(removal.creationTime)
 	return isComplete && h.getResolutionTime(client, removal.location).Before(creationTime.Add(-pathWalkTimeout))
 }
 

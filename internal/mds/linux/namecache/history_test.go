@@ -123,3 +123,20 @@ func TestEvictedRemovalInvalidatesEarlierObservations(t *testing.T) {
 	history.RecordObservation(now.Add(2*time.Second), openingHost, formerLocation)
 	require.False(t, history.MayTrustUnknownRemoval(openingHost, formerLocation, namespace.TypeRegular))
 }
+
+func TestOpenOfAFileThatARenameHasReplacedIsRefusedLongAfterItsLookup(t *testing.T) {
+	f := &renamedFile{NewHistory(), time.Now()}
+	f.history.RecordObservation(f.now.Add(-time.Hour), openingHost, formerLocation)
+	f.history.RecordRemoval(f.now, renamingClient, formerLocation, namespace.TypedID{ID: renamedFileID, Type: namespace.TypeRegular})
+	f.history.RecordCreation(f.now.Add(-time.Millisecond), formerLocation) // That is the arrival of the RENAME.
+	f.requireVerdict(t, time.Millisecond, true, VerdictRefuse)
+}
+
+func TestRepeatedWalkMakesNoRefusalOfAResolvedDirectoryDue(t *testing.T) {
+	f := newRenamedFile()
+	for _, delay := range []time.Duration{2 * pathWalkTimeout, time.Millisecond} {
+		f.history.RecordObservation(f.now.Add(time.Microsecond), openingHost, namespace.Location{Directory: formerLocation.Directory})
+		f.now = f.now.Add(delay)
+		require.False(t, f.history.RefusePath(OpenAttempt{Client: openingHost, File: renamedFileID, IsWrite: true, ArrivalTime: f.now}, RefusalByName))
+	}
+}

@@ -21,14 +21,19 @@ func (h *History) RefusePath(attempt OpenAttempt, step PathRefusal) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	history, found := h.historyByFile.Get(attempt.File)
-	if !found || history.refusalByClient[attempt.Client] >= step || !h.mayUseAnyName(attempt, history) {
+	if !found || history.refusalByClient[attempt.Client] >= step {
 		return false
+	}
+	isDue := h.mayUseAnyName(attempt, history)
+	if !isDue {
+		// The walk after another directory's refusal replaces the observation that has shown this, and precedes a final attempt.
+		step = RefusalByName
 	}
 	if history.refusalByClient == nil {
 		history.refusalByClient = map[clientstate.Key]PathRefusal{}
 	}
 	history.refusalByClient[attempt.Client] = step
-	return true
+	return isDue
 }
 
 // RecordRefusedName follows the RefusalByName of an OPEN of location.
