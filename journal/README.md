@@ -318,6 +318,9 @@ Each section starts with the current design of its mechanism. The decisions that
 - [The retry of a blocked repair made a direct write return 0](damage-retry-makes-direct-write-return-zero.md)
 - [After its lease expired, Linux lost deleted and read-only files](expired-lease-fails-linux-opens.md)
 - [Exemptions for a final attempt let O_TRUNC pass by a former name](final-attempt-exemptions-lose-data.md)
+- [The final attempt of a Linux open was refused](final-attempt-of-open-is-refused.md)
+- [Linux opened a file that a rename had replaced](late-replacement-reaches-replaced-file.md)
+- [A create below two renamed directories gave ESTALE](two-renamed-directories-fail-create.md)
 - [A follower of an indirect copy got zeros](follower-of-indirect-copy-gets-zeros.md)
 - [A follower of a large Linux copy read zeros](follower-of-large-copy-gets-zeros.md)
 - [A write by a former name passes after concurrent opens](former-name-write-in-exemption.md)

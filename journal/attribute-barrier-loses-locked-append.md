@@ -25,3 +25,7 @@
 **Regression.** In the independent test of this fix, a `stat` beside other threads and a loop of `setxattr` took up to 26 s. Another thread's GETATTR ended the wait for the
 retry, and Linux kept doubling its backoff. An operation now waits at least 250 ms after a refusal. `linux/setxattr-starves-stat` failed 2 of 2 runs before, and passed 3 of 3.
 Before that change, with a lock held, a temporary file took 170 ms instead of 35, and a `rename` with an `fstat` 145 instead of 40.
+
+**Starvation on a slow disk.** A run of CI still had a `stat` of 43 s. A slow `setxattr` refuses a GETATTR several times, until Linux's backoff outlasts the wait for the retry. With each sync of the MDS delayed by 250 ms,
+the longest `stat` took 17.4 and 1.5 s in two runs. The MDS now holds a refusal for 100 ms, and answers `NFS4ERR_RETRY_UNCACHED_REP`, which Linux repeats without a backoff. That gave 4.4 and 2.3 s, where each `setxattr` took about 0.8 s.
+Pauses of the guest reproduced nothing. `TestGetAttrBesideABarrierOperationIsRepeatedWithoutBackoff` has the status. The script no longer counts the time in which a `statvfs` stalls too.

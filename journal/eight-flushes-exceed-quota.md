@@ -13,3 +13,7 @@
 | Linux 6.12 | 4 of 12 | 3 of 9 |
 
 That fix stays, because readers got wrong bytes without it. These runs precede the [faster refusal](competing-flushes-block-reader.md).
+
+**On an overloaded machine.** One later round exceeded the quota by 595,200 bytes, and was not traced. Traced runs with stalls of the guest or of all servers used no exemption in about 20 rounds. Pauses of one data server for 2.5 to 5 s
+exceeded it in 15 of 15 rounds, and the one examined trace showed the open [exemption after a fault](linux-sync-hosts.md#quotas). A server that is silent for 1.1 s counts as unreachable.
+This script and three others without a fault therefore tolerate an excess on a direct host if the MDS has logged such a server, and no other.

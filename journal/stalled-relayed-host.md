@@ -27,6 +27,9 @@ so is the time in which Linux refuses the callback, because it then drains its s
 
 **Cost:** a host that dies beside such a hole delays those requests until its lease ends, or the hidden tail expires after 80 s. They waited for 2 s before. Each sparse flush causes about 40 callbacks. Speed was not measured.
 
+**A pause of the MDS** counted as running time if a message was read before the next sample. It is now a stall (`TestPauseOfTheServerCountsAlthoughAMessagePrecedesTheNextSample`). That was found by reading, after
+`linux/header-write-reveals-hidden-tail` had read zeros once more on an overloaded machine. Three runs with such pauses passed without the fix, so that cause is not established.
+
 **What remains:**
 
 - After 80 s of silence or the end of its lease, a host counts as lost, and its holes show. If it returns, it fills them.

@@ -28,7 +28,7 @@ In another run, the host took 60 to 70% of the processors' time for five minutes
 |---|---|---|
 | The mutant "reply before the layout commit is synced" of `test/promises` | By reading, the wait for the witnesses hid it, as it had hidden the checker's. A missed observation period is not excluded. | It removes that wait too. |
 | Two scripts of `mds/clock-step-*` | Their guest took over 200 s. | It has 600 s. |
-| `linux/setxattr-starves-stat` | A `stat` took 43 s. | None. It is an open issue. |
+| `linux/setxattr-starves-stat` | A `stat` took 43 s. | The MDS [causes no backoff](attribute-barrier-loses-locked-append.md). |
 
 `ds/deleted-versions-block-freeing-of-space` exceeded its 60 s twice on a saturated machine, with no deletion pending at the end. Those 60 s now limit a server's CPU time, and the write has 200 s. The review found that weaker for a wait without work.
 On 4edff959 and a loaded machine, its setup had not ended after 19 minutes, so the new check was not seen to fail.
