@@ -213,11 +213,13 @@ type CloneAlternative struct {
 	omitsMirror bool
 	// isAvailable means that a new clone would have two sources. hasNewSource means that one of them has returned since the plan.
 	isAvailable, hasNewSource bool
+	// isFinal means that the caller cannot clone again.
+	isFinal bool
 }
 
 // WithoutRestart returns a for a caller that cannot clone again.
 func (a CloneAlternative) WithoutRestart() CloneAlternative {
-	return CloneAlternative{omitsMirror: a.omitsMirror}
+	return CloneAlternative{omitsMirror: a.omitsMirror, isFinal: true}
 }
 
 // FindCloneAlternative is called on the source of the clone with plan and outcome.
@@ -254,6 +256,8 @@ func (f *File) CheckCloneRedundancy(outcome CloneOutcome, alternative CloneAlter
 		return ErrCloneFailed
 	case f.hasDamagedSource():
 		return nil // No repair can improve it.
+	case len(f.selectWitnessedMirrors()) == 0 && alternative.isFinal:
+		return ErrMustWait // The server of the only copy may return.
 	case len(f.selectWitnessedMirrors()) == 0:
 		return ErrCloneFailed
 	case alternative.omitsMirror && (alternative.hasNewSource || alternative.isAvailable && isStalled),

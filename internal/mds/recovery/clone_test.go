@@ -113,6 +113,22 @@ func TestCloneThatOmitsAnOfflineMirrorWaitsForItInsteadOfRequestingSpace(t *test
 	require.ErrorIs(t, checkRedundancy(), ErrNoSpace)
 }
 
+func TestFinalCloneWaitsForTheServerOfItsOnlyCopy(t *testing.T) {
+	source, target := newVerifiedFile(t, 2), newFixture(t, 2)
+	source.setState(storeB, ServerDown)
+	target.setState(storeB, ServerDown)
+	plan, outcome := source.cloneTo(target, 1)
+	alternative := source.FindCloneAlternative(plan, outcome)
+	target.setState(storeA, ServerDown)
+	target.runToEnd(true)
+	require.ErrorIs(t, target.CheckCloneRedundancy(outcome, alternative), ErrCloneFailed)
+	require.ErrorIs(t, target.CheckCloneRedundancy(outcome, alternative.WithoutRestart()), ErrMustWait)
+	target.setState(storeA, ServerUp)
+	require.ErrorIs(t, target.CheckCloneRedundancy(outcome, alternative.WithoutRestart()), ErrMustWait)
+	target.runToEnd(true)
+	require.NoError(t, target.CheckCloneRedundancy(outcome, alternative.WithoutRestart()))
+}
+
 func TestOnlyAnOutageDuringWritesLeavesTheContentUndecided(t *testing.T) {
 	closed := newFixture(t, 2)
 	closed.writeAndReturn()
