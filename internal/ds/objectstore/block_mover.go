@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 const (
@@ -15,7 +17,8 @@ const (
 	// One step reads up to maxStepReadCount extents in parallel, and ends once it has maxStepBlocks blocks.
 	maxStepReadCount = 16
 	maxStepBlocks    = 4 << 20 / blockSize
-	// The move of a page group with many versions releases the family's lock after maxMoveLockDuration.
+	// The move of a page group with many versions releases the family's lock after maxMoveLockDuration,
+	// or after the duration of the search that each hold repeats, if that is longer.
 	maxMoveLockDuration = 100 * time.Millisecond
 )
 
@@ -48,9 +51,15 @@ type blockMover struct {
 	store *Store
 	// workStart is the end of the last pause.
 	workStart time.Time
+	// selectLockDuration returns how long one hold of a family's lock moves versions, after its search for shared blocks.
+	selectLockDuration func(searchDuration time.Duration) time.Duration
 }
 
-func newBlockMover(s *Store) *blockMover { return &blockMover{store: s, workStart: time.Now()} }
+func newBlockMover(s *Store) *blockMover {
+	return &blockMover{store: s, workStart: time.Now(), selectLockDuration: func(searchDuration time.Duration) time.Duration {
+		return max(maxMoveLockDuration, searchDuration)
+	}}
+}
 
 // yieldDisk pauses in proportion to the work since the last pause.
 func (m *blockMover) yieldDisk(ctx context.Context) error {
@@ -198,7 +207,7 @@ func (m *blockMover) writeBatch(ctx context.Context, batch []pageMove) error {
 	}
 	unsyncedCount := 0
 	for _, move := range batch {
-		if err := m.store.commitMove(move); err != nil {
+		if err := m.commitMove(ctx, move); err != nil {
 			return err
 		}
 		// The log is durable in order, so a client's sync waits for every queued move.
@@ -216,15 +225,23 @@ func (m *blockMover) writeBatch(ctx context.Context, batch []pageMove) error {
 }
 
 // commitMove rewrites those blocks of move whose pointers are unchanged.
-func (s *Store) commitMove(move pageMove) error {
+func (m *blockMover) commitMove(ctx context.Context, move pageMove) error {
+	s := m.store
 	var sharedFailures []blockFailure
 	for end := pageVersion(math.MaxUint32); ; {
-		next, failures, err := s.moveVersions(move, end)
+		startTime := time.Now()
+		next, failures, err := m.moveVersions(move, end)
 		if err != nil {
 			return err
 		}
 		if sharedFailures, end = append(sharedFailures, failures...), next; end == rootVersion {
 			break
+		}
+		// Without this pause, a queue of deletions in the family would advance by one for each hold of the lock.
+		contexttime.Sleep(ctx, time.Since(startTime))
+		// The blocks of deleted versions need no move, and their removal has no other goroutine.
+		if _, err := s.removeDeletedObjects(ctx); err != nil {
+			return err
 		}
 	}
 	slices.SortFunc(sharedFailures, func(a, b blockFailure) int { return cmp.Compare(a.location, b.location) })
@@ -232,12 +249,14 @@ func (s *Store) commitMove(move pageMove) error {
 }
 
 // moveVersions is commitMove for the versions below end, newest first, during one hold of the lock. It returns the next end.
-func (s *Store) moveVersions(move pageMove, end pageVersion) (_ pageVersion, sharedFailures []blockFailure, _ error) {
+func (m *blockMover) moveVersions(move pageMove, end pageVersion) (_ pageVersion, sharedFailures []blockFailure, _ error) {
+	s := m.store
 	o, err := s.lockRoot(move.object, lockExclusive)
 	if err != nil {
 		return 0, nil, err
 	}
 	defer o.unlock()
+	startTime := time.Now()
 	group, err := s.loadPageGroup(move.pageReference)
 	if err != nil {
 		return 0, nil, err
@@ -246,7 +265,7 @@ func (s *Store) moveVersions(move pageMove, end pageVersion) (_ pageVersion, sha
 	if err != nil {
 		return 0, nil, err
 	}
-	deadline := time.Now().Add(maxMoveLockDuration)
+	deadline := time.Now().Add(m.selectLockDuration(time.Since(startTime)))
 	for _, version := range group.listVersions() {
 		if version >= end {
 			continue

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -97,6 +98,35 @@ func TestDeletionOfVersionsTakesLinearWork(t *testing.T) {
 		return (after.Mallocs - before.Mallocs) / uint64(versionCount)
 	}
 	require.Less(t, countAllocationsPerVersion(1600), 2*countAllocationsPerVersion(200))
+}
+
+func TestMoveOfManyVersionsRemovesTheDeletedOnes(t *testing.T) {
+	t.Parallel()
+	const versionCount, blockCount = 2 * minCountedVersionCount, 8
+	store, history := openStore(t, makeConfig(vfs.NewMem())), makeVersionHistory(rand.New(rand.NewPCG(1, 1)), versionCount, blockCount)
+	stopBackgroundTasks(store)
+	getID := func(index int) object.ID { return object.ID{File: object.FileID(100 + index), Serial: 1} }
+	for index, seeds := range history {
+		copyVersion(t, store, getID(index), makeVersionContent(seeds))
+		// The deletion of an object of several pages leaves them to the reclamation.
+		require.NoError(t, store.SetLength(getID(index), 0, 2*pageBytes))
+	}
+	const keptIndex = versionCount / 2
+	for index := range versionCount {
+		if index != keptIndex {
+			deleteObject(t, store, getID(index))
+		}
+	}
+	require.NoError(t, store.Sync())
+	require.Greater(t, store.GetStatistics().LiveBytes, uint64(versionCount*blockSize))
+
+	mover := newBlockMover(store)
+	mover.selectLockDuration = func(time.Duration) time.Duration { return -time.Second } // Each hold moves one version.
+	require.NoError(t, mover.movePages(t.Context(), pageList{{object.ID{File: objectA.File}, 0}}, func(location) bool { return true }))
+	require.EqualValues(t, blockCount*blockSize, store.GetStatistics().LiveBytes)
+	requireContent(t, store, getID(keptIndex), 0, append(makeVersionContent(history[keptIndex]), make([]byte, 2*pageBytes-blockCount*blockSize)...))
+	requireConsistentSpaceMap(t, store)
+	requireConsistentReferences(t, store)
 }
 
 // BenchmarkCopyOfVersions copies b.N versions of one page, so its time for each shows whether that is quadratic.

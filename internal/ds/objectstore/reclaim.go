@@ -69,16 +69,9 @@ func (s *Store) runReclamation(ctx context.Context) error {
 
 // reclaimSpace does a bounded round of each task.
 func (s *Store) reclaimSpace(ctx context.Context, cleaner *cleaner) (hasMoreWork bool, err error) {
-	deleted, err := s.listMarkedObjects(indexKey{table: garbageTable}, getTableEnd(garbageTable), maxObjectsPerRound)
+	deletedCount, err := s.removeDeletedObjects(ctx)
 	if err != nil {
 		return false, err
-	}
-	for _, id := range deleted {
-		for nextBlock := uint64(0); nextBlock < maxBlockCount && ctx.Err() == nil; {
-			if nextBlock, err = s.removeGarbage(id, nextBlock); err != nil {
-				return false, err
-			}
-		}
 	}
 	watermarkKey := indexKey{tombstoneTable, [3]uint64{uint64(s.getWatermark())}}
 	expired, err := s.listMarkedObjects(indexKey{table: tombstoneTable}, watermarkKey, maxObjectsPerRound)
@@ -95,7 +88,23 @@ func (s *Store) reclaimSpace(ctx context.Context, cleaner *cleaner) (hasMoreWork
 		return false, err
 	}
 	cleanedCount, err := cleaner.cleanSparseSegments(ctx)
-	return hasDestaged || len(deleted) == maxObjectsPerRound || len(expired) == maxObjectsPerRound || cleanedCount > 0, err
+	return hasDestaged || deletedCount == maxObjectsPerRound || len(expired) == maxObjectsPerRound || cleanedCount > 0, err
+}
+
+// removeDeletedObjects removes the pages of up to maxObjectsPerRound deleted objects, and returns their number.
+func (s *Store) removeDeletedObjects(ctx context.Context) (int, error) {
+	deleted, err := s.listMarkedObjects(indexKey{table: garbageTable}, getTableEnd(garbageTable), maxObjectsPerRound)
+	if err != nil {
+		return 0, err
+	}
+	for _, id := range deleted {
+		for nextBlock := uint64(0); nextBlock < maxBlockCount && ctx.Err() == nil; {
+			if nextBlock, err = s.removeGarbage(id, nextBlock); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(deleted), nil
 }
 
 // removeGarbage removes some pages of a deleted object, which has none before
