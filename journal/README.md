@@ -78,7 +78,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A block that is damaged on every mirror left the file with one usable mirror](shared-damage-leaves-one-mirror.md)
 - [The queue was empty before its last repair was in the log](idle-before-last-repair.md)
 - [A read of a block that no repair could heal never ended](read-of-damaged-block-never-ends.md)
-- [A refused write to a damaged block blocks later repairs](refused-write-to-damaged-block.md)
+- [A refused write to a damaged block blocked later repairs](refused-write-to-damaged-block.md)
 
 </details>
 
@@ -753,6 +753,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [orphans extract failed when its handles expired](extraction-fails-for-expired-handles.md)
 - [A clone and a repair chose different versions of a file in a snapshot](clone-and-repair-change-snapshot.md)
 - [A snapshot took an mtime that was set after it began](snapshot-takes-later-mtime.md)
+- [A short pause of one server failed the creation of a snapshot](paused-server-fails-snapshot.md)
 
 </details>
 
@@ -907,6 +908,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [The write-back in the simulation](write-back-simulation.md)
 - [Independent checks after the fourth release](checks-after-fourth-release.md)
 - [Tests that failed at random](timing-dependent-tests.md)
+- [Scripts of the data servers that failed at random](timing-dependent-storage-tests.md)
 - [Checks of snapshots and clones through faults](shared-block-checks.md)
 
 </details>

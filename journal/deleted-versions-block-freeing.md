@@ -28,3 +28,23 @@ A repair's copy compared each page with all versions of its group. The counts no
 Filling that map costs several searches, and the groups of a file with over about 1,000 changed pages leave the cache between two of its versions. So the map is filled only for a second
 target of a group that is still cached, and such a large file keeps the search. The runs with 300 and 3,000 versions preceded that rule.
 `TestCopyOfManyVersionsSharesEveryBlockAndExaminesFew` checks the bound, and that no block is stored twice.
+
+## The cleaner moved the blocks of deleted versions
+
+**Found by** two runs of CI, in which the script's write took over 60 s. A pause of 4 s before the deletion repeats it, because the idle store then starts to clean.
+
+**Cause.** One goroutine cleans segments and removes the pages of deleted objects, so the removal waited until the cleaner had moved the blocks of every version.
+Three quarters of that work was the search for shared blocks, which each hold of the family's lock repeats for 100 ms of moves.
+
+**Fix.** Between two holds, the cleaner pauses for as long as the hold took, so that deletions get the lock, and then removes the deleted objects. A hold moves versions for at least as long as its search.
+
+| 4,000 versions, one concurrent run each on three loaded cores | Write | CPU time of a server |
+|---|---|---|
+| Before | 113 s | 47 s |
+| With the pause and the longer hold alone | 140 s | 57 s |
+| With the removal too | 17 s | 5 s |
+
+**Cost.** The move of a page group that needs several holds pauses for half of its time, and a call can wait for twice the search.
+
+**Tests.** `TestMoveOfManyVersionsRemovesTheDeletedOnes` fails without the removal. The script's setup made 6,000 clones in sequence, which exceeded the runner's limit once. It now makes 2,000
+in 20 branches of one family. On 4edff959, its write had not ended after 200 s and 63 CPU seconds.
