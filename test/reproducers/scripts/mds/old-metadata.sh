@@ -22,7 +22,7 @@ has_reported_old_disk() { grep -qs "older than the data servers" "$cluster_direc
 # The arguments are the members to start. IS_WAITING can name a command that recognizes another right result.
 require_refusal_of_old_metadata() {
   local name stat_output
-  for name; do timeout 5 mirrorfs node start --cluster "$cluster_directory" "$name" &>/dev/null & done
+  for name; do mirrorfs node start --cluster "$cluster_directory" "$name" &>/dev/null & done
   local deadline=$((SECONDS + 120))
   until has_reported_old_disk || ${IS_WAITING:-false}; do
     ((SECONDS < deadline)) || fail "no member has reported its old disk"
@@ -35,7 +35,7 @@ require_refusal_of_old_metadata() {
 
 # Starts mds0 beside data servers that are as old. It must serve nothing, and stop once the current data server $1 returns.
 require_stop_after_return() {
-  timeout 5 mirrorfs node start --cluster "$cluster_directory" mds0 &>/dev/null
+  mirrorfs node start --cluster "$cluster_directory" mds0 &>/dev/null
   local stat_output=$(timeout 8 mirrorfs stat --cluster "$cluster_directory" /saved 2>&1)
   [[ $stat_output != *"no such file"* ]] || fail "the old metadata was served: $stat_output"
   control_node start "$1"
