@@ -9,12 +9,14 @@ CI's output does not show which one it met.
 
 | Gap | Measured, with a limit of 64 and 108 slots for a user | Fix |
 |---|---|---|
-| A change was counted only after it had run, so concurrent ones all found the same free slot. | Up to 108 changes ran. | It counts from its admission. |
+| A change was counted only after it had run, so concurrent ones all found the same free slot. | Up to 108 changes ran. | A CREATE or LINK counts from its admission. |
 | The count belonged to the connection, and a client reconnects beside a silent MDS. | 100 changes ran. | It belongs to the session. |
 | Every retry of a change was held, also that of a refused one. | 64 changes ran, and 108 slots were taken. | A retry is held only if its first transmission was. |
 
-Requests that wait for a file are not counted as running, because 64 truncates behind a dead client would otherwise block that host's other changes.
-Layout requests and commits ignore the running changes, which may be waiting for them. A burst of those can still exceed the limit.
+**Regression.** At first every change counted from its admission, except while it waited for a layout. The independent test of this fix truncated 80 files of a paused writer, which is
+another wait, and an unrelated `mkdir` of that host took 5 s. `TestWaitingAttributeChangesBlockNoMkdir` failed with that version.
+
+**What remains.** The changes that can wait for a client still count only once they have run. A burst of them can exceed the limit if the MDS stalls in their midst.
 
 **Tests.** `TestConcurrentChangesHoldAtMostHalfOfTheSlots` and two cases of `TestReconnectionHoldsNoFurtherSlots` failed before.
 On real processes, with the MDS paused for 4.5 s just after the jobs' start, the read was blocked in 10 of 26 runs before, and in 0 of 16 after.

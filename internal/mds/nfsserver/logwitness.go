@@ -7,7 +7,6 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/requesthold"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -67,17 +66,17 @@ func (c *compound) checkLogWitnesses(arguments nfs4.Args) error {
 }
 
 // countPrecedingChanges returns the number of the session's other requests whose reply is held or is about to be.
-// It counts the operation as running until endRunningChange, or else concurrent ones would all find the same free slot.
+// It counts a CREATE or LINK as running until endRunningChange, or else concurrent ones would all find the same free slot.
+// Any other change can wait for another client, and would meanwhile block the changes of other files.
 func (c *compound) countPrecedingChanges(arguments nfs4.Args) int32 {
 	counts := c.request.GetChangeCounts()
 	switch arguments.(type) {
-	case *nfs4.LayoutGetArgs, *nfs4.LayoutCommitArgs, *nfs4.AnnounceAppendArgs, *nfs4.CommitSupersededArgs, *nfs4.WriteArgs:
-		return counts.Held.Load() // A running change may be waiting for them.
+	case *nfs4.CreateArgs, *nfs4.LinkArgs:
+		c.isChangeRunning = true
+		runningCount := counts.Running.Add(1) - 1
+		return runningCount + counts.Held.Load()
 	}
-	c.isChangeRunning = true
-	// The requests that wait for a file have their own limit, and must not block the changes of other files.
-	runningCount := max(0, counts.Running.Add(1)-1-requesthold.GetLongCount(c.ctx))
-	return runningCount + counts.Held.Load()
+	return counts.Held.Load()
 }
 
 // endRunningChange follows holdReplyOfChange, so that a successful change is always in one of the counts.

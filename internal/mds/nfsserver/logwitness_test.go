@@ -34,7 +34,7 @@ func (w *silentWitnesses) RunAfterWitnessed(_ bool, run func(error)) {
 
 func connectBesideSilentWitnesses(t *testing.T) (*testClient, *silentWitnesses) {
 	server := newTestServer(t)
-	witnesses := &silentWitnesses{beforeChange: func() {}, outcomes: make(chan error, testChannel.MaxRequests), isEnded: t.Context().Done()}
+	witnesses := &silentWitnesses{beforeChange: func() {}, outcomes: make(chan error, 2*testChannel.MaxRequests), isEnded: t.Context().Done()}
 	server.logWitnesses = witnesses
 	client := server.newClient("client")
 	client.createSession()
@@ -45,11 +45,16 @@ func connectBesideSilentWitnesses(t *testing.T) (*testClient, *silentWitnesses) 
 
 // startMkdir sends the first request of a slot, or its retry.
 func (w *silentWitnesses) startMkdir(client *testClient, slotID uint32) {
+	w.startChange(client, slotID, newOperation(&nfs4.CreateArgs{Type: nfs4.TypeDirectory, Name: fmt.Sprint(slotID)}, new(nfs4.CreateResult)))
+}
+
+// startChange is startMkdir for any change of the root directory.
+func (w *silentWitnesses) startChange(client *testClient, slotID uint32, change nfs4.Operation) {
 	sender := *client
 	go func() {
 		status, err := sender.trySend(
 			newOperation(&nfs4.SequenceArgs{SessionID: sender.sessionID, SlotID: slotID, SequenceID: 1, CacheThis: true}, new(nfs4.SequenceResult)),
-			putFile(namespace.RootID), newOperation(&nfs4.CreateArgs{Type: nfs4.TypeDirectory, Name: fmt.Sprint(slotID)}, new(nfs4.CreateResult)))
+			putFile(namespace.RootID), change)
 		if err == nil {
 			w.outcomes <- status
 		}
@@ -96,4 +101,20 @@ func TestReconnectionHoldsNoFurtherSlots(t *testing.T) {
 			require.Equal(t, test.expected, <-witnesses.outcomes)
 		})
 	}
+}
+
+func TestWaitingAttributeChangesBlockNoMkdir(t *testing.T) {
+	client, witnesses := connectBesideSilentWitnesses(t)
+	lastSlotID := testChannel.MaxRequests - 1
+	waitEnds := make(chan (<-chan struct{}))
+	witnesses.beforeChange = func() { <-<-waitEnds }
+	for slotID := range lastSlotID {
+		witnesses.startChange(client, slotID, newOperation(&nfs4.SetAttrArgs{}, new(nfs4.SetAttrResult)))
+		waitEnds <- t.Context().Done()
+	}
+	witnesses.startMkdir(client, lastSlotID)
+	ended := make(chan struct{})
+	close(ended)
+	waitEnds <- ended
+	require.Equal(t, errReplyHeld, <-witnesses.outcomes)
 }

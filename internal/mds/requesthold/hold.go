@@ -37,11 +37,3 @@ func Begin(ctx context.Context, longDuration time.Duration) (duration time.Durat
 	}
 	return longDuration, func() { longCount.Add(-1) }
 }
-
-// GetLongCount returns the number of requests of the connection that wait for their longDuration.
-func GetLongCount(ctx context.Context) int32 {
-	if longCount, isClientRequest := ctx.Value(longCountKey{}).(*atomic.Int32); isClientRequest {
-		return min(longCount.Load(), maxLongCount)
-	}
-	return 0
-}

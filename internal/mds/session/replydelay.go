@@ -9,7 +9,7 @@ import (
 
 // ChangeCounts counts the requests of a session that the outage of a log witness could keep in their slots.
 type ChangeCounts struct {
-	// Running counts the operations that will hold their reply if they succeed.
+	// Running counts the operations that wait for no client, and will hold their reply if they succeed.
 	Running atomic.Int32
 	// Held counts the transmissions with Request.IsReplyHeld whose reply has not been sent.
 	Held atomic.Int32
