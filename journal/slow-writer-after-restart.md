@@ -31,3 +31,19 @@ a commit ends the statement, although it may cover only some of the writes.
 
 That second cause [has since been fixed](saved-writer-blocks-file.md). The script then passed 8 of 8 runs under that load, with calls of up to 37 s. But it also passed 4 of 4 with the earlier servers,
 so the gain is not shown. The limit of 20 s remains. Raising it was rejected, because a client that never asks for its reserved grant would block the file for as long.
+
+## A client with a backlog
+
+The limit was reached at will by running the writers' process for 10 or 30 ms in every 0.5 s, for a minute after the restart. Hundreds of the 6,000 writers failed in 2 of 2 runs.
+A debug build showed thousands of recalls and reservations that had used up the 20 s, of a client that was answering, and was handing over other files all the time.
+
+**Cause.** Each file had its own 20 s, but the client works through all of them with the same slots.
+
+**Fix.** The limit starts again whenever that client returns a layout or takes a reserved grant of any file, at least 5 s late. A client that cannot receive does neither.
+One that is prompt with its other files still loses a stuck one after 25 s, which answers the objection to a higher limit.
+
+**Tests.** `TestLateHandoversOfOtherFilesExtendRecallTimeout` fails without it. Under the same pauses no writer failed in 2 of 2 runs, with calls of up to 75 s.
+
+**Cost.** Other writers wait for as long as such a client keeps handing over files late.
+
+**What remains.** A client that is silent for 5 s, or that hands over no file for 20 s, still counts as cut off.

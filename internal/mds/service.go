@@ -86,6 +86,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	timing.IsForwarded = s.sessions.IsForwarded
 	timing.GetReplyDelayTime = s.sessions.GetReplyDelayTime
 	timing.GetReceiveTime = s.sessions.GetReceiveTime
+	timing.RecordLateHandover, timing.GetLateHandoverTime = s.sessions.RecordLateHandover, s.sessions.GetLateHandoverTime
 	timing.GetPausedDuration = func() time.Duration { return s.sessions.GetPausedDuration(time.Now()) }
 	files := filestate.New(filestate.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Timing: timing, Fail: fail})
 	s.files = files

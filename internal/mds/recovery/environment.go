@@ -117,6 +117,10 @@ type Timing struct {
 	GetReplyDelayTime func(clientstate.Key) time.Time
 	// GetReceiveTime returns when the latest message of a client arrived, or zero. It must not block.
 	GetReceiveTime func(clientstate.Key) time.Time
+	// RecordLateHandover records that a client has returned a recalled layout or taken a reserved grant, of any
+	// file, after the timeout for that. GetLateHandoverTime returns the latest such time, or zero. Neither may block.
+	RecordLateHandover  func(clientstate.Key)
+	GetLateHandoverTime func(clientstate.Key) time.Time
 }
 
 // DefaultTiming is the Timing of a production cluster.
@@ -133,4 +137,7 @@ var DefaultTiming = Timing{
 	IsForwarded:        func(clientstate.Key) bool { return false },
 	GetReplyDelayTime:  func(clientstate.Key) time.Time { return time.Time{} },
 	GetReceiveTime:     func(clientstate.Key) time.Time { return time.Time{} },
+
+	RecordLateHandover:  func(clientstate.Key) {},
+	GetLateHandoverTime: func(clientstate.Key) time.Time { return time.Time{} },
 }

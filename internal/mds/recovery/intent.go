@@ -144,6 +144,7 @@ func (q *grantQueue) ReturnIntent(client clientstate.Key) {
 		// The client will not repeat the writes of its error report, so no commit will cover them.
 		q.AbsentWriter = AbsentWriter{}
 	}
+	q.recordHandover(client)
 	q.advanceRepetition(repetitionRequested, repetitionNone)
 	q.trust.ObserveServers()
 	q.releaseIntent()

@@ -150,6 +150,7 @@ func (q *grantQueue) consumeReservation(intent Intent) {
 			q.reservation.usedDuration += min(now.Sub(previous), q.timing.ReservationTimeout)
 		}
 		q.reservation.grantTime = now
+		q.recordHandover(intent.Client)
 	}
 	if intent.UsesWriteBack && q.reservation.usedDuration >= maxReservedDuration {
 		// This client reaches every mirror that the server does, so either no writer could save
@@ -224,12 +225,25 @@ func (q *grantQueue) extendByReplyDelay(deadline time.Time, client clientstate.K
 // maxActivityExtension keeps a client that can send but not receive from blocking a file for its whole lease.
 const maxActivityExtension = 20 * time.Second
 
+// minLateHandoverExtension is the extension from which a handover counts as late.
+const minLateHandoverExtension = 5 * time.Second
+
 // extendByActivity starts a timeout again at each message from client, which is then slow and has not failed.
+// The limit starts again at each of its late handovers, which show that it receives, and is working through a backlog of files.
 func (q *grantQueue) extendByActivity(deadline time.Time, client clientstate.Key, timeout time.Duration) time.Time {
 	extension := max(0, q.timing.GetReceiveTime(client).Add(timeout).Sub(deadline))
-	extension = min(extension, maxActivityExtension-q.activityExtension)
+	backlogExtension := q.timing.GetLateHandoverTime(client).Add(maxActivityExtension).Sub(deadline)
+	extension = min(extension, max(0, maxActivityExtension-q.activityExtension, backlogExtension))
 	q.activityExtension += extension
 	return deadline.Add(extension)
+}
+
+// recordHandover follows the return of a layout, or a reserved grant. A prompt one extends no timeout
+// of another file, because a client without a backlog has no reason to be late there.
+func (q *grantQueue) recordHandover(client clientstate.Key) {
+	if q.activityExtension >= minLateHandoverExtension {
+		q.timing.RecordLateHandover(client)
+	}
 }
 
 // updateReservationDeadline returns the time at which an unclaimed reservation expires.

@@ -71,3 +71,31 @@ func TestMessagesExtendRecallTimeoutOfGoClientUpToLimit(t *testing.T) {
 		require.Equal(t, expectedExtension, f.now.Sub(deadline))
 	}
 }
+
+func TestLateHandoversOfOtherFilesExtendRecallTimeout(t *testing.T) {
+	const backlogDuration = 3 * maxActivityExtension
+	for handoverDelay, isExtended := range map[time.Duration]bool{time.Second: false, 10 * time.Second: true} {
+		f, deadline := newFileWithRecalledWriter(t)
+		var lateHandoverTime time.Time
+		timing := *f.timing
+		timing.GetReceiveTime = func(clientstate.Key) time.Time { return f.now }
+		timing.RecordLateHandover = func(clientstate.Key) { lateHandoverTime = f.now }
+		timing.GetLateHandoverTime = func(clientstate.Key) time.Time { return lateHandoverTime }
+		f.timing, f.Intent.UsesWriteBack = &timing, true
+		for f.now.Sub(deadline) < backlogDuration {
+			other, _ := newFileWithRecalledWriter(t)
+			other.timing, other.Intent.UsesWriteBack = &timing, true
+			other.holder.recallDeadline = f.now.Add(timing.RecallTimeout)
+			f.now = f.now.Add(handoverDelay)
+			other.now = f.now
+			other.Plan()
+			other.ReturnIntent(writer)
+			f.Plan()
+		}
+		require.Equal(t, isExtended, f.Evidence == 0, "handovers after %v", handoverDelay)
+
+		f.now = f.now.Add(maxActivityExtension)
+		f.Plan()
+		require.Equal(t, EvidenceRecallTimeout, f.Evidence, "the backlog has ended")
+	}
+}

@@ -77,6 +77,8 @@ type client struct {
 	isInGrace atomic.Bool
 	// replyDelayTime is that of the latest RecordReplyDelay, or nil.
 	replyDelayTime atomic.Pointer[time.Time]
+	// lateHandoverTime is that of the latest RecordLateHandover, or nil.
+	lateHandoverTime atomic.Pointer[time.Time]
 	// referenceCount counts the registration in the Manager and each session
 	// that may still execute a request. The state is released when it reaches 0.
 	referenceCount atomic.Int32
