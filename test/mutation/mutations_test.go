@@ -11,6 +11,9 @@ var (
 	replyWithoutSync = patch{"internal/mds/nfsserver/durability.go", "c.leader.RunAfterDurable(finish)", "finish(nil)"}
 	admitFencedWrite = patch{"internal/ds/fencing/fencing.go", "access.Mode == Write && access.Epoch < s.MinimumEpoch", "false"}
 	repairCleanFile  = patch{recoveryDirectory + "intent.go", "q.holder.state = holderReclaimed", "q.revokeIntent(EvidenceMissingReclaim)"}
+	// These two are no faults. A mutant that stalls would otherwise miss the test's observation, or step down for lack of a quorum before it acts.
+	lengthenObservation     = patch{"test/promises/helpers_test.go", "observationPeriod = 2 * time.Second", "observationPeriod = 15 * time.Second"}
+	lengthenElectionTimeout = patch{"internal/mds/metastore/node.go", "electionTicks = 24", "electionTicks = 600"}
 	// A fence at the writer's own epoch excludes nobody, yet the data servers accept the copy.
 	skipFence = []patch{
 		{recoveryDirectory + "plan.go", "p.round.epoch = p.environment.AllocateEpoch()", "p.round.epoch = p.GrantEpoch"},
@@ -40,25 +43,26 @@ var clusterMutations = []mutation{
 			{recoveryDirectory + "plan.go", "p.HasIntent() && !p.grants.holder.isRevoked()", "p.HasIntent() && !p.grants.holder.isRevoked() && p.Evidence == 0"},
 			{recoveryDirectory + "repair.go", "p.HasIntent() && !p.grants.releaseRevokedIntent()", "false"},
 			{recoveryDirectory + "order.go", "if p.HasIntent() {", "if false {"},
+			lengthenObservation,
 		},
 		testPackage: promisesPackage, testName: "TestP2CopyWaitsForWriteIntent",
 		expectedMessage: "copy started under an open write intent",
 	},
 	{
 		name:        "reply before the evidence is synced",
-		patches:     []patch{replyWithoutSync},
+		patches:     []patch{replyWithoutSync, replyWithoutWitnesses, lengthenObservation, lengthenElectionTimeout},
 		testPackage: promisesPackage, testName: "TestP2ReplyAndRepairWaitForDurableEvidence",
 		expectedMessage: "report acknowledged before its evidence was durable",
 	},
 	{
 		name:        "repair before the evidence is synced",
-		patches:     []patch{{"internal/mds/repair/driver.go", "err = d.Leader.WaitDurable(d.ctx)", ""}},
+		patches:     []patch{{"internal/mds/repair/driver.go", "err = d.Leader.WaitDurable(d.ctx)", ""}, lengthenObservation, lengthenElectionTimeout},
 		testPackage: promisesPackage, testName: "TestP2ReplyAndRepairWaitForDurableEvidence",
 		expectedMessage: "repair started before its evidence was durable",
 	},
 	{
 		name:        "reply before the layout commit is synced",
-		patches:     []patch{replyWithoutSync, replyWithoutWitnesses},
+		patches:     []patch{replyWithoutSync, replyWithoutWitnesses, lengthenObservation, lengthenElectionTimeout},
 		testPackage: promisesPackage, testName: "TestP1SyncWaitsForDurableLayoutCommit",
 		expectedMessage: "Sync ended before its layout commit was durable",
 	},
@@ -134,7 +138,7 @@ var clusterMutations = []mutation{
 	{
 		name: "grant over an unreclaimed intent",
 		patches: []patch{{recoveryDirectory + "recall.go",
-			"return Action{Blocker: Blocker{Cause: BlockedByGrace, Client: q.Intent.Client}}", "q.holder.revoke()"}},
+			"return Action{Blocker: Blocker{Cause: BlockedByGrace, Client: q.Intent.Client}}", "q.holder.revoke()"}, lengthenObservation},
 		testPackage: promisesPackage, testName: "TestP5LayoutWaitsForReclaimOfPreviousWriter",
 		expectedMessage: "layout granted over an unreclaimed write intent",
 	},
