@@ -47,4 +47,5 @@ Three quarters of that work was the search for shared blocks, which each hold of
 **Cost.** The move of a page group that needs several holds pauses for half of its time, and a call can wait for twice the search.
 
 **Tests.** `TestMoveOfManyVersionsRemovesTheDeletedOnes` fails without the removal. The script's setup made 6,000 clones in sequence, which exceeded the runner's limit once. It now makes 2,000
-in 20 branches of one family. On 4edff959, its write had not ended after 200 s and 63 CPU seconds.
+in 20 branches of one family. Its limit is 30 CPU seconds, of which a server took 1 to 3.
+On 4edff959, one write took 152 s and 69 CPU seconds, and another had not ended after 200 s.

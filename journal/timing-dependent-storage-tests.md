@@ -12,6 +12,7 @@ A pause of the MDS during the restart, and then of the new run, repeats it. This
 | `snapshots-prolong-scrub` | By reading, the other server could be killed before the MDS had heard of the damage. | It waits for the repair. |
 | `lost-indexes-crash-server-with-clones` | By reading, a mirror could be moved before the admission of its target. | It waits for that. |
 | `many-clones-stall-data-servers`, `rebuilt-hybrid-store-never-frees-space` | They took up to 470 s and 320 s, with many disk syncs in sequence. | Their writers run concurrently. |
+| `many-clones-stall-data-servers`, `deleted-versions-block-freeing-of-space`, `rebalance-skips-large-family` | They required a full count from `copy_file_range`, and the first once got another. By reading, the clone was refused during a stall, and the kernel's own copy was short. | They continue after a short count. |
 | `clone-prevents-end-of-drain`, `dead-writer-pins-deleted-space` | Their timeouts of 75 s and 30 s detect waits without end. | They have 240 s and 120 s. |
 | `mirror-loss-undoes-overwrite-of-both-mirrors`, `repair-reverts-block-of-read-overwrite` | Steps of their setup had 10 s. | They have 60 s. |
 
