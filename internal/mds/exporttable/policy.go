@@ -2,6 +2,7 @@ package exporttable
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -23,6 +24,18 @@ type policy struct {
 func (p *policy) CodeXDR(c *xdr.Codec) {
 	xdr.Slice(c, &p.overrides, math.MaxInt32)
 	xdr.Slice(c, &p.certificates, math.MaxInt32)
+}
+
+// encodeEntries returns the set of the encoded rules and certificates.
+func (p *policy) encodeEntries() map[string]struct{} {
+	entries := map[string]struct{}{}
+	for _, stored := range p.overrides {
+		entries[string(xdr.Marshal(&stored))] = struct{}{}
+	}
+	for _, certificate := range p.certificates {
+		entries[string(xdr.Marshal(&certificate))] = struct{}{}
+	}
+	return entries
 }
 
 var policyVersionKey = records.MakeKey(records.PrefixPolicyVersion)
@@ -77,7 +90,8 @@ func (t *Table) EncodePolicy(ctx context.Context) (control.AccessPolicy, error) 
 }
 
 // RestorePolicy replaces the stored rules and the certificates by saved, if that is newer. No Table of leader may be in use.
-func RestorePolicy(leader *metastore.Leader, saved control.AccessPolicy) (isNewer bool, err error) {
+// It reports whether they differ, because an upgrade gives a new version to an unchanged policy.
+func RestorePolicy(leader *metastore.Leader, saved control.AccessPolicy) (isChanged bool, err error) {
 	var version uint64
 	if _, err := records.GetValue(leader, policyVersionKey, codePolicyVersion(&version)); err != nil || saved.Version <= version {
 		return false, err
@@ -87,12 +101,16 @@ func RestorePolicy(leader *metastore.Leader, saved control.AccessPolicy) (isNewe
 		return false, fmt.Errorf("decode the export rules and host certificates of the data servers: %w", err)
 	}
 	var batch metastore.Batch
-	// The record of a certificate is never deleted.
-	err = records.ScanKeys(leader, records.MakeKey(records.PrefixExportRule), nil, func(key, _ []byte) bool {
+	var former policy
+	ruleErr := records.ScanValues(leader, records.MakeKey(records.PrefixExportRule), func(key []byte, stored *override) {
 		batch.Delete(slices.Clone(key))
-		return true
+		former.overrides = append(former.overrides, *stored)
 	})
-	if err != nil {
+	// The record of a certificate is never deleted.
+	certificateErr := records.ScanValues(leader, records.MakeKey(records.PrefixHostCertificate), func(_ []byte, stored *Certificate) {
+		former.certificates = append(former.certificates, *stored)
+	})
+	if err := errors.Join(ruleErr, certificateErr); err != nil {
 		return false, err
 	}
 	for _, stored := range restored.overrides {
@@ -101,5 +119,5 @@ func RestorePolicy(leader *metastore.Leader, saved control.AccessPolicy) (isNewe
 	addCertificates(&batch, restored.certificates)
 	records.SetValue(&batch, policyVersionKey, codePolicyVersion(&saved.Version))
 	leader.Submit(&batch)
-	return true, nil
+	return !maps.Equal(former.encodeEntries(), restored.encodeEntries()), nil
 }
