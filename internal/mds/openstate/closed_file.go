@@ -15,7 +15,7 @@ func (t *Table) RunIfClosed(id object.FileID, run func() error) error {
 		return nfs4.ErrFileOpen
 	case t.mayHaveUnreclaimedOpen(f):
 		return nfs4.ErrGrace
-	case t.mayBecomeExpiredOpen(f), t.HasExpiredOpen(id), t.observer.HasUnfinishedWrites(id):
+	case t.mayHaveUnknownOpen(f), t.HasExpiredOpen(id), t.observer.HasUnfinishedWrites(id):
 		return nfs4.ErrFileOpen
 	}
 	return run()

@@ -40,6 +40,8 @@ type expiredClient struct {
 	files    []object.FileID
 	endTime  time.Time
 	expiredRights
+	// unknownFileLimit is zero unless the client has missed its grace period. It may then have any file with a lower ID open.
+	unknownFileLimit object.FileID
 }
 
 func (e *expiredClient) CodeXDR(c *xdr.Codec) {
@@ -52,6 +54,9 @@ func (e *expiredClient) CodeXDR(c *xdr.Codec) {
 	}
 	if c.HasMoreFields() {
 		e.expiredRights.CodeXDR(c)
+	}
+	if c.HasMoreFields() {
+		xdr.Uint64(c, &e.unknownFileLimit)
 	}
 }
 
@@ -67,6 +72,7 @@ func (t *Table) loadExpiredOpens() error {
 
 // RecordExpiry precedes the ReleaseClient of a client that may return with ownerID and identity. If identity is zero, it keeps no lock.
 func (t *Table) RecordExpiry(client clientstate.Key, ownerID string, identity clientstate.Identity) {
+	t.saveMissedGrace(client, ownerID)
 	index := t.findIndex(client)
 	if index == nil {
 		return
@@ -111,10 +117,14 @@ func (e *expiredOpens) addClient(client *expiredClient) {
 	e.clients = append(e.clients, client)
 }
 
-func (e *expiredOpens) hasIdentity(identity clientstate.Identity) bool {
+func (e *expiredOpens) hasClient(matches func(*expiredClient) bool) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return slices.ContainsFunc(e.clients, func(client *expiredClient) bool { return client.identity == identity })
+	return slices.ContainsFunc(e.clients, matches)
+}
+
+func (e *expiredOpens) hasIdentity(identity clientstate.Identity) bool {
+	return e.hasClient(func(client *expiredClient) bool { return client.identity == identity })
 }
 
 // keepFile reports whether an expired open postpones the deletion of a file.
