@@ -16,7 +16,7 @@ import (
 const (
 	// maxIdleOpenCount bounds the memory that one client's idle opens take at the server.
 	maxIdleOpenCount = 2048
-	// openLifetime bounds the reuse of one OPEN, because only an OPEN or a LAYOUTGET advances the atime.
+	// openLifetime bounds the reuse of one OPEN, because only a request to the MDS advances the atime.
 	openLifetime = 5 * time.Minute
 	// idleOpenCheckInterval bounds the time for which an idle open keeps the space of a removed file.
 	idleOpenCheckInterval = time.Second

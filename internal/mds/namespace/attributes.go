@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"math"
 	"syscall"
 	"time"
 
@@ -161,18 +162,35 @@ const accessTimeResolution = 24 * time.Hour
 
 // RecordAccess updates the atime of inode id if it is older than accessTimeResolution.
 func (n *Namespace) RecordAccess(id object.FileID) error {
+	return n.RecordAccessSince(id, math.MaxInt64)
+}
+
+// RecordAccessSince is RecordAccess at the end of an open that has permitted reads since startTime. It keeps an atime
+// that was already too old at startTime if the ctime is later, because utimensat(2) has then set it, as for cp -a.
+func (n *Namespace) RecordAccessSince(id object.FileID, startTime int64) error {
 	if IsInSnapshot(id) {
 		return nil
 	}
 	current, err := n.GetInode(id)
-	if err != nil || current.AccessTime > n.clock.readClock().Add(-accessTimeResolution).UnixNano() {
+	if err != nil || n.hasRecentAccessTime(&current) {
 		return err
+	}
+	if current.ChangeTime >= startTime && current.AccessTime <= startTime-accessTimeResolution.Nanoseconds() {
+		return nil
 	}
 	return n.amendInode(id, func(inode *Inode) {
 		if inode.AccessTime == current.AccessTime {
 			inode.AccessTime = n.Now()
 		}
 	})
+}
+
+// hasRecentAccessTime reports whether the atime of inode is within accessTimeResolution, by the wall clock and by its history.
+// A future atime beside a future ctime means that the wall clock is behind, so its age is unknown.
+func (n *Namespace) hasRecentAccessTime(inode *Inode) bool {
+	now := n.clock.readClock()
+	return inode.AccessTime > now.Add(-accessTimeResolution).UnixNano() && n.GetAge(inode.AccessTime) < accessTimeResolution &&
+		min(inode.AccessTime, inode.ChangeTime) <= now.Add(maxClockLead).UnixNano()
 }
 
 // amendInode is Update without a new Change, which would make clients discard the file's cached data.

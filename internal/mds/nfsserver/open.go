@@ -348,6 +348,7 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 		}
 	}
 	// The reads themselves may come from the client's cache.
+	o.request.ReadStartTime = o.getReadStartTime()
 	if o.request.Access&openstate.ShareRead != 0 && !o.request.IsReclaim && !o.request.IsCreator {
 		if err := o.recordAccess(file); err != nil {
 			return err

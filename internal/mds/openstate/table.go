@@ -52,6 +52,7 @@ type Inodes interface {
 	ScanOrphans(visit func(object.FileID) bool) error
 	UnchargeOrphan(file object.FileID) error
 	RechargeOrphan(file object.FileID) error
+	RecordAccessSince(file object.FileID, startTime int64) error
 }
 
 // DataObserver manages the data of files. Its methods run under the Table's lock of
@@ -279,7 +280,7 @@ func (t *Table) completeReclaim(client clientstate.Key, keepsRecord func(*holder
 }
 
 // ReleaseClient discards all state of client, without calling CloseFile. An
-// error means only that an unlinked file remains until the next SweepOrphans.
+// error means only that an atime stays, or an unlinked file until the next SweepOrphans.
 func (t *Table) ReleaseClient(client clientstate.Key) error {
 	t.CompleteReclaim(client)
 	index := t.findIndex(client)
@@ -292,6 +293,9 @@ func (t *Table) ReleaseClient(client clientstate.Key) error {
 		f := t.lockFile(id)
 		h := f.holderByClient[client]
 		f.openCount -= len(h.opens)
+		for _, o := range h.opens {
+			err = errors.Join(err, t.recordReads(f, o))
+		}
 		for _, owner := range h.lockOwners {
 			owner.locks = nil // A precedence may still list it.
 		}
