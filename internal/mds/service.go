@@ -8,6 +8,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/hostcert"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/exporttable"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
@@ -98,6 +99,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 		Leader: leader, Namespace: s.namespace, Sessions: s.sessions, Registry: s.registry, Files: files, Scheduler: s.repairs,
 		Signer: filehandle.NewSigner(config.Key), DataServers: dataServers, MirrorCount: config.MirrorCount, Logger: logger,
 		ExtraMirrorTimeout: config.ExtraMirrorTimeout, StartTime: startTime,
+		ObserveRevocation: func(writer clientstate.Key, file object.FileID) { s.pushRevokedWrites(nfsCreated, writer, file) },
 	})
 	s.awaitFiles = sync.OnceValue(func() error {
 		err := s.layouts.LoadFiles()
@@ -140,6 +142,15 @@ func (s *service) pushLinuxFlushes(ctx context.Context, nfsCreated <-chan struct
 			s.nfs.PushLinuxFlushes(ctx, func(file object.FileID) bool { return s.layouts.MayBeFlushedTo(store, file) })
 		}
 	case <-ctx.Done():
+	}
+}
+
+// pushRevokedWrites waits for nfsCreated, because the files are loaded before that.
+func (s *service) pushRevokedWrites(nfsCreated <-chan struct{}, writer clientstate.Key, file object.FileID) {
+	select {
+	case <-nfsCreated:
+		s.nfs.PushRevokedWrites(s.ctx, writer, file)
+	case <-s.ctx.Done():
 	}
 }
 

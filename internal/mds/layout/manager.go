@@ -72,6 +72,8 @@ type Config struct {
 	MirrorCount uint32
 	// ExtraMirrorTimeout is how long a file keeps the extra mirrors that its readers no longer need.
 	ExtraMirrorTimeout time.Duration
+	// ObserveRevocation runs in its own goroutine after the revocation of a writer has been submitted.
+	ObserveRevocation func(writer clientstate.Key, file object.FileID)
 	// StartTime is the start of the term, from which Counters.ReclaimDuration counts.
 	StartTime time.Time
 	Logger    *slog.Logger

@@ -40,6 +40,9 @@ func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects)
 		m.marks.SuspectWriter(entry, effects.RevokedWriter)
 	}
 	m.marks.ExpediteSuspect(entry, effects.RevokedWriter)
+	if effects.RevokedWriter != 0 {
+		go m.ObserveRevocation(effects.RevokedWriter, entry.File.ID)
+	}
 	if effects.AreReadersStale {
 		entry.InvalidationCount++
 	}

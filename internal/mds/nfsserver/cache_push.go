@@ -9,6 +9,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/cachelease"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -94,10 +95,33 @@ func (c *compound) mayMissReceiver(file object.FileID) bool {
 }
 
 // recordChangeInGrace keeps a change for the mounts that have yet to reclaim. Its ctime can be that of a write before this term.
-func (c *compound) recordChangeInGrace(file object.FileID) {
-	if c.sessions.HasPushReceiverInGrace() && c.opens.MayHaveUnreclaimedReceiver(c.client, file) {
-		c.filesChangedInGrace.Store(file, nil)
+func (s *Server) recordChangeInGrace(writer clientstate.Key, file object.FileID) {
+	if s.sessions.HasPushReceiverInGrace() && s.opens.MayHaveUnreclaimedReceiver(writer, file) {
+		s.filesChangedInGrace.Store(file, nil)
 	}
+}
+
+func newFileVersion(inode *namespace.Inode, file object.FileID) coherence.FileVersion {
+	return coherence.FileVersion{File: file, Change: inode.Change, Size: inode.Size, ModifyTime: inode.ModifyTime, ChangeTime: inode.ChangeTime}
+}
+
+// PushRevokedWrites follows the revocation of writer, whose uncommitted writes can have changed any byte of file.
+func (s *Server) PushRevokedWrites(ctx context.Context, writer clientstate.Key, file object.FileID) {
+	s.recordChangeInGrace(writer, file)
+	clients := s.listPushReceivers(writer, file)
+	if len(clients) == 0 {
+		return
+	}
+	inode, err := s.namespace.GetInode(file)
+	if err != nil || s.leader.WaitDurable(ctx) != nil {
+		return // The file is deleted, or the term has ended.
+	}
+	version := newFileVersion(&inode, file)
+	version.EndOffset = math.MaxInt64
+	if s.layouts.HasUnfinishedWrites(file) {
+		version.WithholdAttributes()
+	}
+	s.pusher.PushVersion(clients, version)
 }
 
 // mayHaveMissedChange applies to a client that reclaims. The writers repeat the pushes that an earlier term has not delivered.
@@ -119,7 +143,7 @@ func (c *compound) planPush(arguments nfs4.Args) {
 		planned.clients = []clientstate.Key{c.client}
 	} else if c.savesContent(arguments) {
 		// This order misses no mount that completes its reclaim in between.
-		c.recordChangeInGrace(file)
+		c.recordChangeInGrace(c.client, file)
 		planned.isAwaited, planned.mayMissReceiver = true, c.mayMissReceiver(file)
 		planned.clients = c.listPushReceivers(c.client, file)
 		planned.isResize = isResizeOperation(arguments)
@@ -129,7 +153,7 @@ func (c *compound) planPush(arguments nfs4.Args) {
 	}
 	inode, err := c.view.GetInode(file)
 	if err == nil && (planned.isAwaited || c.mayHaveMissedChange(file, inode.ChangeTime)) {
-		planned.version = coherence.FileVersion{File: file, Change: inode.Change, Size: inode.Size, ModifyTime: inode.ModifyTime, ChangeTime: inode.ChangeTime}
+		planned.version = newFileVersion(&inode, file)
 		planned.version.StartOffset, planned.version.EndOffset = findChangedRange(arguments, inode.Size)
 		c.revealed.pushes = append(c.revealed.pushes, planned)
 		if !planned.isAwaited {
