@@ -15,9 +15,9 @@ const DefaultMaxUnsavedBytes = fsclient.DefaultMaxUnsavedBytes
 type Options struct {
 	// Name identifies the client to the server and to operators. A new client
 	// with the name of an old one replaces it, as after a reboot, so running
-	// clients need different names: the old one's calls wait until the new one
-	// has ended. From another address, the new one must wait for the old one's
-	// lease to end. The default is unique.
+	// clients need different names: the old one loses its locks, and continues
+	// under a unique name. From another address, the new one must wait for the
+	// old one's lease to end. The default is unique.
 	Name string
 	// Credentials apply to calls without WithCredentials. The default is the
 	// identity of the process.

@@ -2,10 +2,7 @@ package client_test
 
 import (
 	"context"
-	"log/slog"
 	"net"
-	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -18,27 +15,13 @@ import (
 
 const sharedClientName = "shared-name"
 
-// logTrigger is a log destination that calls notify for each record that contains text.
-type logTrigger struct {
-	text   string
-	notify func()
-}
-
-func (l logTrigger) Write(record []byte) (int, error) {
-	if strings.Contains(string(record), l.text) {
-		l.notify()
-	}
-	return len(record), nil
-}
-
 func TestRecoveryKeepsTheLockOfASuccessor(t *testing.T) {
 	t.Parallel()
 	ctx, lock := t.Context(), client.Lock{Type: client.WriteLock}
 	cluster := clustertest.Start(t, clustertest.Options{DataServerCount: 2})
 	network := &interceptor{dialTransport: new(net.Dialer).DialContext}
-	isExchanging, hasLocked, hasYielded := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	log := logTrigger{"has replaced this one", sync.OnceFunc(func() { close(hasYielded) })}
-	predecessor := cluster.NewClient(client.Options{Name: sharedClientName, DialContext: network.dial, Logger: slog.New(slog.NewTextHandler(log, nil))})
+	isExchanging, hasLocked := make(chan struct{}), make(chan struct{})
+	predecessor := cluster.NewClient(client.Options{Name: sharedClientName, DialContext: network.dial})
 	contender := createFile(t, cluster.NewClient(client.Options{}), "file")
 
 	// The successor starts when the first request of the recovery is already in transit.
@@ -53,15 +36,13 @@ func TestRecoveryKeepsTheLockOfASuccessor(t *testing.T) {
 	successor := cluster.NewClient(client.Options{Name: sharedClientName})
 	require.NoError(t, createFile(t, successor, "file").TryLock(ctx, lock))
 	close(hasLocked)
-	select {
-	case <-hasYielded:
-	case err := <-result:
-		require.Fail(t, "the replaced client has completed a call", "error: %v", err)
-	}
+	require.NoError(t, <-result)
 	require.ErrorIs(t, contender.TryLock(ctx, lock), syscall.EAGAIN)
 
-	require.NoError(t, successor.Close())
-	require.NoError(t, <-result)
+	// Each of them recovers beside the other.
+	require.NoError(t, cluster.Admin().EvictClient(ctx, sharedClientName))
+	require.NoError(t, predecessor.Mkdir(ctx, "second", 0o755))
+	require.NoError(t, successor.Mkdir(ctx, "third", 0o755))
 }
 
 func TestCloseAfterAnAbandonedCallKeepsTheLockOfASuccessor(t *testing.T) {

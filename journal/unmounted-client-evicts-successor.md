@@ -21,9 +21,11 @@ A run of CI then failed `client/closing-mount-evicts-its-successor` with a lost 
 A named client that has had a session now makes the check between every EXCHANGE_ID that gives a new client ID and its CREATE_SESSION. That order leaves no race: the check sees an earlier successor, and a later one's
 EXCHANGE_ID removes the unconfirmed ID. For a record in grace with another verifier, the MDS answers `NFS4ERR_DELAY`.
 
-A replaced client that is not shutting down logs a warning and waits, as when it is cut off, until the name is free. Failing for good was rejected: of two mounts that both wait for the cluster, the newer one can connect first.
+A replaced client that is not shutting down logs a warning, and continues under a unique name, as after the end of its lease.
+The first version waited until the name was free. The independent test of this fix paused the successor beyond its lease: the predecessor took the name, and the visible mount waited for it without end.
+Failing for good was rejected too, because of two mounts that both wait for the cluster, the newer one can connect first.
 
 **Tests.** `client/detached-mount-evicts-its-successor` failed before with the message from CI. `TestRecoveryKeepsTheLockOfASuccessor` and `TestCloseAfterAnAbandonedCallKeepsTheLockOfASuccessor` failed too.
 `TestTakeoverFromAnotherAddress` has the answer in grace.
 
-**Cost.** One more round trip when a named client recovers after an MDS restart or the end of its lease. Calls on the older of two mounts with one name wait, where each used to evict the other in turn.
+**Cost.** One more round trip when a named client recovers after an MDS restart or the end of its lease. A replaced client appears under another name.

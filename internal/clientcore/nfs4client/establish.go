@@ -34,8 +34,6 @@ type identity struct {
 	serverScope string
 	// reclaimedClientID is the client ID under which RECLAIM_COMPLETE last succeeded.
 	reclaimedClientID nfs4.ClientID
-	// hasSuccessor is the result of the latest yieldToSuccessor.
-	hasSuccessor bool
 }
 
 func (i *identity) initialize() { binary.BigEndian.PutUint64(i.verifier[:], rand.Uint64()) }
@@ -63,7 +61,7 @@ func (s *Session) establish(ctx context.Context, lost *slotTable) *slotTable {
 }
 
 func (s *Session) newExchangeArgs(verifier nfs4.Verifier) *nfs4.ExchangeIDArgs {
-	return &nfs4.ExchangeIDArgs{Verifier: verifier, OwnerID: s.config.OwnerID, Flags: nfs4.ExchangeUsePNFSMDS}
+	return &nfs4.ExchangeIDArgs{Verifier: verifier, OwnerID: s.getOwnerID(), Flags: nfs4.ExchangeUsePNFSMDS}
 }
 
 // prefetchClientID sets dialed.newClient if the server has lost the session of table.
@@ -84,12 +82,6 @@ var (
 )
 
 func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *slotTable, needsReclaim bool, err error) {
-	// Each repeated EXCHANGE_ID would remove the unconfirmed client ID of a further successor.
-	if s.identity.hasSuccessor {
-		if err := s.yieldToSuccessor(ctx); err != nil {
-			return nil, false, fmt.Errorf("EXCHANGE_ID: %w", err)
-		}
-	}
 	client := new(nfs4.ExchangeIDResult)
 	if current := s.connector.current.Load(); lost != nil && current.lostTable == lost {
 		client = current.newClient

@@ -90,6 +90,8 @@ type Session struct {
 	renewedWallTime atomic.Int64
 	leasePeriod     atomic.Int64
 
+	// hasSuccessor means that the session has left config.OwnerID to another client.
+	hasSuccessor atomic.Bool
 	// cancelShutdown is nil before BeginShutdown.
 	cancelShutdown atomic.Pointer[context.CancelCauseFunc]
 	// endMutex guards hasEnded.

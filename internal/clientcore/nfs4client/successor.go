@@ -3,6 +3,7 @@ package nfs4client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -13,12 +14,20 @@ var ErrReplaced = errors.New("a new client with the same name has replaced this 
 // BeginShutdown makes a later recovery close the session and call cancel with ErrReplaced, if a successor has taken its owner ID.
 func (s *Session) BeginShutdown(cancel context.CancelCauseFunc) { s.cancelShutdown.Store(&cancel) }
 
+// getOwnerID returns a unique ID once a successor has the configured one.
+func (s *Session) getOwnerID() string {
+	if s.hasSuccessor.Load() {
+		return fmt.Sprintf("%.200s-replaced-%x", s.config.OwnerID, s.identity.verifier[:])
+	}
+	return s.config.OwnerID
+}
+
 // checkNoSuccessor returns ErrReplaced if another verifier has the owner ID.
 //
 // It belongs between EXCHANGE_ID and CREATE_SESSION. The EXCHANGE_ID of a later successor
 // removes the unconfirmed client ID, so that CREATE_SESSION fails instead of discarding its state.
 func (s *Session) checkNoSuccessor(ctx context.Context) error {
-	if s.config.HasUniqueOwnerID {
+	if s.config.HasUniqueOwnerID || s.hasSuccessor.Load() {
 		return nil
 	}
 	args := s.newExchangeArgs(s.identity.verifier)
@@ -33,7 +42,7 @@ func (s *Session) checkNoSuccessor(ctx context.Context) error {
 	}
 }
 
-// yieldToSuccessor is checkNoSuccessor for a recovery, which then waits until the successor has ended.
+// yieldToSuccessor is checkNoSuccessor for a recovery, whose next attempt then has a unique owner ID.
 // During a shutdown it closes the session instead.
 func (s *Session) yieldToSuccessor(ctx context.Context) error {
 	if s.identity.reclaimedClientID == 0 {
@@ -44,10 +53,10 @@ func (s *Session) yieldToSuccessor(ctx context.Context) error {
 		if cancelShutdown := s.cancelShutdown.Load(); cancelShutdown != nil {
 			(*cancelShutdown)(err)
 			s.Close()
-		} else if !s.identity.hasSuccessor {
-			s.config.Logger.Warn("requests wait until the other client has ended", "error", err)
+		} else {
+			s.hasSuccessor.Store(true)
+			s.config.Logger.Warn("continuing under a new name", "name", s.getOwnerID(), "error", err)
 		}
 	}
-	s.identity.hasSuccessor = errors.Is(err, ErrReplaced)
 	return err
 }
