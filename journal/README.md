@@ -527,6 +527,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A store of a cut-off host undid a later saved write](cut-off-store-undoes-saved-write.md)
 - [A failed direct write removed another host's append](failed-direct-write-truncates.md)
 - [An earlier write undid a synced store](earlier-write-undoes-synced-store.md)
+- [A killed writer undid a later synced store](killed-writer-undoes-synced-store.md)
 - [A truncate was missed by a host that was truncating or opening the file](concurrent-truncates.md)
 - [A record of mappings, transfers, truncates and locks under faults](page-cache-record.md)
 - [An evicted writer's `fsync` returned before its push](evicted-writer-skips-push.md)
