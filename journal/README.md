@@ -839,6 +839,8 @@ Each section starts with the current design of its mechanism. The decisions that
 - [host add hung on a pipe](host-add-hangs-on-pipe.md)
 - [The documented migration left differences, and exposed its top directory](migration-leaves-differences.md)
 - [The purge took symbolic links in use](purge-deletes-symlink-in-use.md)
+- [The purge took files in use](purge-takes-files-in-use.md)
+- [A restore reported a change of unchanged export rules](restore-reports-unchanged-policy.md)
 - [A pattern matched from the middle of a UTF-8 character](find-name-splits-utf8-character.md)
 - [A healthy cluster under load was Degraded](load-degrades-healthy-members.md)
 - [A repeated table of the configuration was ignored](repeated-table-is-ignored.md)
