@@ -20,7 +20,8 @@ The first version had neither that rule nor the memory of the refusal, and lost 
 And it refused a sole writer's own zeros after `fallocate` or an MDS restart, so another client must now be known to have been a writer, and `fallocate` counts as the host's own extension. A truncate by another host had also hidden the padding.
 
 **Beside a mere reader** no error is needed. The OPEN for writing gets `NFS4ERR_STALE` once, and the change attribute is incremented. Linux repeats the OPEN by name, before it counts as a writer, and discards the pages.
-That also keeps another host's rewrite, whose loss a second independent test had found. It is omitted for a file with a [history of names](truncating-open-escapes-name-history.md), which may need every refusal that a call survives.
+That also keeps another host's rewrite, whose loss a second independent test had found. It was at first omitted for a file with a [history of names](truncating-open-escapes-name-history.md), which may need every refusal that a call survives. The independent test of the clients lost a rewrite for that, long after the rename.
+It is now omitted only while [another refusal awaits its repetition](final-attempt-of-open-is-refused.md).
 
 No reply to that WRITE is right without an error. A program that calls `pwrite` with those zeros and the record leaves the same page, and so sends the same request.
 
@@ -40,7 +41,7 @@ The independent test found that regression (`linux/open-beside-reader-marks-file
 ## What remains
 
 - Beside a writer, a write that does not extend the file still stores the outdated page, and so does an append to a page that another host has overwritten.
-- So does a write beside a reader that has outlasted an MDS restart, or whose file was renamed lately, or through a descriptor that was opened without a name or concurrently with another.
+- So does a write beside a reader that has outlasted an MDS restart, or whose open was refused for a former name instead, or through a descriptor that was opened without a name or concurrently with another.
 - A mirrored layout bypasses the MDS. A host can get one again 10 minutes after the contention, or after an MDS restart.
 - A restart forgets an append that preceded it, and the refusal, so a repetition then stores the zeros. Storing nothing would avoid that, but `echo` ignores an error of `close`, and would lose its record each time.
 

@@ -112,8 +112,7 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	if verdict == namecache.VerdictRefuse || !attempt.IsUnnamed && o.isCachedPathStale(inode.Parent, namecache.RefusalByHandle) {
 		return true
 	}
-	// A file with a history of names may need every refusal that a call survives.
-	return verdict == namecache.VerdictUnknown && attempt.IsWrite && heldAccess == openstate.ShareRead && o.refuseOutdatedPages(inode)
+	return attempt.IsWrite && heldAccess == openstate.ShareRead && o.refuseOutdatedPages(inode)
 }
 
 // refuseOutdatedPages reports whether an OPEN for writing by filehandle must be refused, so that the host discards its pages of inode.
