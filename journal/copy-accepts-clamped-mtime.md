@@ -18,6 +18,9 @@ It then names each such path, says "differs from snapshot", and fails. `operator
 **One difference is named without a failure.** The cluster stores the zero time of Windows as 1677, the limit of its range. That value is no real time: it stands for every earlier one, and so does 1901 on ext4.
 Such a run names the path and claims no equality, but has status 0, as `replicate-rejects-its-own-file-with-early-mtime` requires.
 
+**Two finds of the independent test of that fix.** The error made `cp -a` take the first name of such a file for uncopied, so it separated the hard links. The difference is now reported beside the copy, which continues.
+A new or renamed link failed one run of `replicate` with "has changed during the update", because its last listing required an equal mtime. That listing now accepts the 32-bit limits. The same script has both cases.
+
 **Cost.** One `stat` for each mtime before 1970 or after 2038. Each run compares the bytes of a file with a clamped mtime, as it did before.
 
 **A related lead needed no change.** If a quota cannot hold both versions of a file, each run names that file with "disk quota exceeded", keeps its old version and updates the other files.

@@ -169,13 +169,13 @@ func (c ConfinedLocal) Remove(_ context.Context, name string) error {
 	return c.accessName(name, os.Remove)
 }
 
-// SetAttributes implements FileSystem. It accepts a clamped mtime, which ReplicaPlan.FindClampedTimes reports.
-func (c ConfinedLocal) SetAttributes(_ context.Context, name string, permissions Permissions, times Times) error {
+// SetAttributes implements FileSystem.
+func (c ConfinedLocal) SetAttributes(ctx context.Context, name string, permissions Permissions, times Times) error {
 	accessor := c.accessFile
 	if permissions.Mode.Type() == fs.ModeSymlink {
 		accessor = c.accessName
 	}
-	return accessor(name, func(name string) error { return setLocalAttributes(name, permissions, times) })
+	return accessor(name, func(name string) error { return Local{}.SetAttributes(ctx, name, permissions, times) })
 }
 
 // Rename implements FileSystem.

@@ -335,7 +335,10 @@ func (c *copier) updateAttributes(ctx context.Context, source entry, target Loca
 			ownerErr = cmp.Or(ownerErr, err)
 		}
 	}
-	return errors.Join(xattrErr, ownerErr, target.FileSystem.SetAttributes(ctx, target.Path, permissions, Times{Access: accessTime, Modify: source.info.ModTime()}))
+	if err = target.FileSystem.SetAttributes(ctx, target.Path, permissions, Times{Access: accessTime, Modify: source.info.ModTime()}); err == nil {
+		c.reportClampedTime(ctx, source, target)
+	}
+	return errors.Join(xattrErr, ownerErr, err)
 }
 
 // recordError ignores nil, and the errors that follow from the end of ctx.

@@ -100,15 +100,8 @@ func (Local) Unlink(_ context.Context, path string) error {
 // Remove implements FileSystem.
 func (Local) Remove(_ context.Context, path string) error { return os.Remove(path) }
 
-// SetAttributes implements FileSystem. It also fails if the file system has clamped the mtime.
-func (l Local) SetAttributes(ctx context.Context, path string, permissions Permissions, times Times) error {
-	if err := setLocalAttributes(path, permissions, times); err != nil {
-		return err
-	}
-	return checkModifyTime(ctx, Location{FileSystem: l, Path: path}, times.Modify, permissions.Mode.Type() != fs.ModeSymlink)
-}
-
-func setLocalAttributes(path string, permissions Permissions, times Times) error {
+// SetAttributes implements FileSystem.
+func (Local) SetAttributes(_ context.Context, path string, permissions Permissions, times Times) error {
 	flags := 0
 	var aclErr, err error
 	if permissions.Mode.Type() == fs.ModeSymlink {

@@ -3,7 +3,6 @@ package transfer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -86,14 +85,7 @@ func (r remote) SetAttributes(ctx context.Context, name string, permissions Perm
 	if permissions.IncludesACLs {
 		update.AccessACL, update.DefaultACL = new(permissions.getAccessACL()), new(permissions.ACLs.GetDefault())
 	}
-	if err := r.applyUpdate(ctx, "set the mode and mtime of", name, update, isLink); err != nil {
-		return err
-	}
-	// The MDS clamps a time to 64 bits of nanoseconds, and reports no error.
-	if !time.Unix(0, times.Modify.UnixNano()).Equal(times.Modify) {
-		return wrapPathError("set the mtime of", name, fmt.Errorf("the cluster cannot store %s, expected a time between 1677 and 2262", times.Modify.UTC().Format(time.RFC3339)))
-	}
-	return nil
+	return r.applyUpdate(ctx, "set the mode and mtime of", name, update, isLink)
 }
 
 func (r remote) SetOwner(ctx context.Context, name string, uid, gid uint32, isLink bool) error {

@@ -160,7 +160,7 @@ func (p *ReplicaPlan) compareWithSource(ctx context.Context, target entry, locat
 	if err != nil {
 		return err
 	}
-	if isEqual, err := p.hasContentOf(ctx, target, source); err != nil || isEqual && hasSizeAndTimeOf(target, source) && hasMetadataOf(ctx, target, source) {
+	if isEqual, err := p.hasContentOf(ctx, target, source); err != nil || isEqual && (hasSizeAndTimeOf(target, source) || hasClampedTimeOf(target, source)) && hasMetadataOf(ctx, target, source) {
 		return err
 	}
 	return fmt.Errorf("%s has changed during the update, and differs from its source", target.Path)
