@@ -20,10 +20,11 @@ import (
 )
 
 const (
-	// identifyTimeout also covers the second for which a server remembers the probes of a stopped MDS.
-	identifyTimeout  = 3 * time.Second
-	identifyInterval = 100 * time.Millisecond
-	callTimeout      = time.Minute
+	identifyTimeout = 15 * time.Second
+	// probeExpiryTimeout covers the second for which a server remembers the probes of a stopped MDS.
+	probeExpiryTimeout = 3 * time.Second
+	identifyInterval   = 100 * time.Millisecond
+	callTimeout        = time.Minute
 )
 
 var errActiveMetadataServer = errors.New("a metadata server is running; stop every member before a restore")
@@ -107,9 +108,10 @@ func connectServer(ctx context.Context, address string, tlsConfig *tls.Config) (
 	if err == nil && identity.IsDedicatedWitness() {
 		err = errors.New("a dedicated witness has that address")
 	}
-	for err == nil && identity.IsProbed {
+	// The requests are counted, so that a stall of either process is not taken for a running MDS.
+	for remaining := probeExpiryTimeout; err == nil && identity.IsProbed; remaining -= identifyInterval {
 		time.Sleep(identifyInterval)
-		if identity, err = client.Identify(ctx); err != nil {
+		if identity, err = client.Identify(ctx); err != nil || identity.IsProbed && remaining <= 0 {
 			err = errActiveMetadataServer
 		}
 	}
