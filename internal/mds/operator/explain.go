@@ -139,8 +139,8 @@ func (b *Backend) GetMirrors(ctx context.Context, id object.FileID) (set admin.M
 			}
 			if view.State == recovery.ServerUp && mirror.IsComplete() {
 				handle.Handle = b.Layouts.SignHandle(location, b.Registry.AllocateEpoch(), filehandle.AccessRead)
-			} else if view.State == recovery.ServerDown && mirror.IsComplete() && !view.RefusesConnections {
-				handle.IsStalled = time.Since(view.DownTime) < admin.MaxStallDuration
+			} else if mirror.IsComplete() && !view.RefusesConnections {
+				handle.IsStalled = view.State == recovery.ServerConnecting || view.State == recovery.ServerDown && time.Since(view.DownTime) < admin.MaxStallDuration
 			}
 			set.Mirrors = append(set.Mirrors, handle)
 		}
