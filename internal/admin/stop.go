@@ -105,7 +105,7 @@ func (c *Client) CheckStop(ctx context.Context, names []string) (StopVerdict, er
 		return StopVerdict{}, err
 	}
 	quorumReason, err := c.checkQuorum(ctx, final, nodes.Members, stopped)
-	reasons = append(reasons, quorumReason, findInterruptedServer(status, final))
+	reasons = append(reasons, quorumReason, checkMemberSpace(final, nodes.Members), findInterruptedServer(status, final))
 	if !verdict.BlocksWrites && final.acceptsChangesWithout(nil) && !final.acceptsChangesWithout(stopped) {
 		reasons = append(reasons, "all changes would wait, because too few witnesses would remain; first set the servers to maintenance, or stop fewer at once")
 	}
@@ -118,7 +118,7 @@ func countWritableDomains(status Status, stopped Nodes) int {
 	domains := map[string]bool{}
 	for _, server := range status.DataServers {
 		acceptsMirrors := server.State == ServerActive || server.State == ServerMaintenance
-		if acceptsMirrors && server.IsOnline && !server.IsFull && !slices.Contains(stopped.DataServers, server) {
+		if acceptsMirrors && server.IsOnline && !server.IsFull && server.LinkFault != LinkBlocked && !slices.Contains(stopped.DataServers, server) {
 			domains[server.FailureDomain] = true
 		}
 	}
@@ -160,6 +160,28 @@ func (c *Client) checkQuorum(ctx context.Context, status Status, stoppedMembers 
 		return "", err
 	}
 	return "the metadata server would lose its quorum: two members would have too few data servers as witnesses", nil
+}
+
+// checkMemberSpace returns a reason if the stop would end the majority of members with space that new names need, and otherwise the empty string.
+func checkMemberSpace(status Status, stoppedMembers []Member) string {
+	currentCount, remainingCount, hasFullMember := 0, 0, false
+	for _, member := range status.Members {
+		isStopped := slices.ContainsFunc(stoppedMembers, func(stopped Member) bool { return stopped.ID == member.ID })
+		switch {
+		case !member.State.isCurrent() && member.State != MemberPartitioned:
+		case member.Disk.Level == SpaceFull:
+			hasFullMember = hasFullMember || !isStopped
+		case isStopped:
+			currentCount++
+		default:
+			currentCount++
+			remainingCount++
+		}
+	}
+	if majority := len(status.Members)/2 + 1; hasFullMember && currentCount >= majority && remainingCount < majority {
+		return fmt.Sprintf("new names would get ENOSPC: they need %d members whose disk is not full, and would have %d", majority, remainingCount)
+	}
+	return ""
 }
 
 // checkFiles returns a reason, or the empty string, for each data server. A file whose servers are all dead does

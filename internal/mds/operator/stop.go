@@ -17,7 +17,7 @@ func (b *Backend) FindUnreadableFile(ctx context.Context, scan admin.StopScan) (
 	// A server with unreported damage may lack a block of any file. Once it is reported, the records below have the evidence.
 	unusable := slices.Clone(scan.Stopped)
 	for _, view := range b.Registry.ListViews() {
-		if b.Repairs.HasUnreportedDamage(view) {
+		if b.Repairs.HasUnreportedDamage(view) || view.LinkFault == admin.LinkBlocked {
 			unusable = append(unusable, view.Store)
 		}
 	}
