@@ -3,8 +3,12 @@ from pathlib import Path
 
 from linux_guest import exit_with_result
 
+# After each of these messages, the MDS recalls the write layouts of that server.
+FAULT_MESSAGES = "data server is unreachable", "data server has a slow disk", "the link of a data server has changed"
+
 
 def exit_on_excess_after_fault(cluster, size, limit_bytes):
-    """An overloaded machine can make a data server miss its heartbeats. No quota refuses the repetition of a flush that this interrupts."""
-    if size > limit_bytes and "data server is unreachable" in Path(cluster.directory, "logs/mds0.log").read_text():
-        exit_with_result(False, f"a data server was unreachable, and the files have {size} bytes in a quota of {limit_bytes}")
+    """An overloaded machine can delay a data server's heartbeats or syncs. No quota refuses the repetition of a flush that this interrupts."""
+    log = Path(cluster.directory, "logs/mds0.log").read_text()
+    if size > limit_bytes and any(message in log for message in FAULT_MESSAGES):
+        exit_with_result(False, f"a data server was unreachable or slow, and the files have {size} bytes in a quota of {limit_bytes}")
