@@ -36,3 +36,8 @@ The slow runs are an open issue: the write usually takes 5 s and 3 CPU seconds. 
 
 `linux/restart-fails-refused-rename` got one `ESTALE` among 2,019 renames. By reading, its next move of the directory came 1 s after a restart, while a refused call was still waiting for the host's recovery, so that
 call was refused twice. That is another trigger, and an open issue. The script now moves the directory only after that call has ended.
+
+**Expected failures of Linux hosts.** Fifteen of them still failed with a delay of 3.5 s before and after each call in the guest. Two others could miss their trigger:
+
+- `linux/live-writer-blocks-sole-mirror` passed if its guest was paused for 18 s at the restart, because the host missed its grace period of 8 s. With 60 s, it fails after that pause too.
+- By reading, the lease of the dead writer in `linux/timed-out-mirrors-block-removal` could end during a command that preceded the kill of its servers, or a stalled mirror could have been replaced. It now looks up the mirrors first.
