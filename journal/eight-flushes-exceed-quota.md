@@ -18,5 +18,6 @@ That fix stays, because readers got wrong bytes without it. These runs precede t
 exceeded it in 15 of 15 rounds, and the one examined trace showed the open [exemption after a fault](linux-sync-hosts.md#quotas). A server that is silent for 1.1 s counts as unreachable.
 A slow disk has the same result, because the MDS recalls its write layouts. With delayed syncs of the data servers, five of seven traced rounds stored 26 to 48 MB. Each used that exemption after the
 verdict "slow disk", and no server was unreachable. With random pauses of the guest and the MDS for up to 3 s, and of a data server for up to 0.6 s, none of 29 rounds had an exemption.
-This script and three others without a fault therefore tolerate an excess on a direct host if the MDS has logged an unreachable server, a slow disk or a slow link, and no other.
+This script and three others without a fault therefore tolerate an excess on a direct host if the MDS has logged an unreachable server, a slow disk or a slow link. The excess
+must not exceed the size of the files whose flush it has logged as interrupted.
 With syncs of the MDS delayed by 3.5 s, one returned layout gave its file the exemption without such a message. All three rounds stayed within the quota. An excess from that cause would still fail the script.
