@@ -392,6 +392,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A new lease hid a synced write](new-lease-hides-synced-write.md)
 - [A rewritten file kept the tail of a dead writer](rewrite-keeps-tail-of-dead-writer.md)
 - [truncate, chmod and unlink reached a renamed file](change-by-former-name.md)
+- [Linux cannot rename a directory that another host has moved](rename-of-moved-directory-gives-estale.md)
 - [A direct host's close lost mapped stores](relayed-mappable-descriptors.md)
 - [A restart during a size refresh cost a Linux host its locks](restart-in-size-refresh-loses-lock.md)
 - [A removal that the history lacked counted as none](unknown-removal-counts-as-none.md)
