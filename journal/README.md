@@ -281,6 +281,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [`status` omitted a disk after an exchange of mount points](reordered-disks-hide-online-disk.md)
 - [set-mirrors missed renamed files](set-mirrors-skips-renamed-files.md)
 - [`ok-to-stop` approved the leader of partitioned followers](stop-approved-despite-follower-partition.md)
+- [`ok-to-stop` ignored a blocked link, a full member and isolated followers](stop-approved-despite-known-faults.md)
 - [`wait` and `ok-to-stop` ignored damage that a data server knew](stop-approved-despite-known-damage.md)
 - [An upgraded MDS waited for servers that had been drained and stopped](upgrade-waits-for-drained-servers.md)
 - [A rebalance duplicated the blocks of snapshots](rebalance-duplicates-snapshots.md)
@@ -831,6 +832,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [cp -u took a partial file for a newer one](update-skips-partial-file.md)
 - [`cp --delete` succeeded beside a killed copy's temporary file](migration-keeps-temporary-file.md)
 - [`replicate` and `cp` accepted a clamped mtime](copy-accepts-clamped-mtime.md)
+- [A restore failed for a data server that stalled for 3 s](restore-fails-for-stalled-server.md)
 - [verify passed a file without a complete mirror](verify-passes-lost-file.md)
 - [verify read every hole](verify-reads-holes.md)
 - [`verify` reported a deleted file](verify-reports-deleted-file.md)
