@@ -78,7 +78,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A block that is damaged on every mirror left the file with one usable mirror](shared-damage-leaves-one-mirror.md)
 - [The queue was empty before its last repair was in the log](idle-before-last-repair.md)
 - [A read of a block that no repair could heal never ended](read-of-damaged-block-never-ends.md)
-- [A refused write to a damaged block blocked later repairs](refused-write-to-damaged-block.md)
+- [A refused write to a damaged block blocks later repairs](refused-write-to-damaged-block.md)
 
 </details>
 

@@ -3,13 +3,11 @@ package mirrorcopy
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -120,30 +118,13 @@ func (t *transfer) writeData(offset uint64, data []byte) error {
 	}
 	length := uint64(len(data))
 	data = append(slices.Clip(data), make([]byte, paddingLength)...)
-	if err := t.store.Write(t.request.Target, newCopyAccess(t.request.Epoch), offset, data, false); errors.Is(err, objectstore.ErrDamaged) && t.request.Mode == object.CopyWrittenRanges {
-		return t.writeAroundDamage(offset, data)
-	} else if err != nil {
+	if err := t.store.Write(t.request.Target, newCopyAccess(t.request.Epoch), offset, data, false); err != nil {
 		return err
 	}
 	t.hasProgress.Store(true)
 	t.service.bytesCopied.Add(length)
 	if total := t.bytesCopied.Add(length); total/syncIntervalBytes != (total-length)/syncIntervalBytes {
 		return t.store.Sync()
-	}
-	return nil
-}
-
-// writeAroundDamage writes a written range except in the damaged blocks that it covers in part. The refused write has made their damage
-// permanent, so they never return without those bytes: only a mirror with all saved writes can replace them.
-func (t *transfer) writeAroundDamage(offset uint64, data []byte) error {
-	end := offset + uint64(len(data))
-	if roundDownToBlock(offset) == roundDownToBlock(end-1) {
-		return nil
-	}
-	for start := offset; start < end; start = roundUpToBlock(start + 1) {
-		if err := t.writeData(start, data[start-offset:min(roundUpToBlock(start+1), end)-offset]); err != nil {
-			return err
-		}
 	}
 	return nil
 }

@@ -89,8 +89,7 @@ const (
 	CopyDifferences CopyMode = iota
 	// CopyWrittenRanges writes over the target the byte ranges that clients
 	// wrote to the source while it was a partial mirror. It fails with
-	// control.ErrDamaged if one of them is damaged on the source. A damaged
-	// block of the target that they cover only in part stays damaged.
+	// control.ErrDamaged if one of them is damaged on the source.
 	CopyWrittenRanges
 	// CopyDamagedBlocks replaces only the target's damaged blocks, except those
 	// that are damaged on the source too or lie beyond its length.
