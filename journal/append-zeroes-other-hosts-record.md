@@ -21,7 +21,7 @@ And it refused a sole writer's own zeros after `fallocate` or an MDS restart, so
 
 **Beside a mere reader** no error is needed. The OPEN for writing gets `NFS4ERR_STALE` once, and the change attribute is incremented. Linux repeats the OPEN by name, before it counts as a writer, and discards the pages.
 That also keeps another host's rewrite, whose loss a second independent test had found. It was at first omitted for a file with a [history of names](truncating-open-escapes-name-history.md), which may need every refusal that a call survives. The independent test of the clients lost a rewrite for that, long after the rename.
-It is now omitted only while [another refusal awaits its repetition](final-attempt-of-open-is-refused.md).
+It is now omitted only for the [repetition of such a refusal, or of an OPEN that has waited](final-attempt-of-open-is-refused.md).
 
 No reply to that WRITE is right without an error. A program that calls `pwrite` with those zeros and the record leaves the same page, and so sends the same request.
 

@@ -52,7 +52,7 @@ func (o *opening) recordNamedOpen(err error) {
 // recordRefusedOpen follows the refusal of an OPEN of file by filehandle.
 func (o *opening) recordRefusedOpen(file object.FileID) {
 	if o.request.Access&openstate.ShareWrite != 0 {
-		o.nameHistory.RecordRefusedOpen(time.Now(), o.client, file)
+		o.nameHistory.RecordRefusedOpen(time.Now(), o.client, file, o.hasOutdatedPages)
 	}
 }
 
@@ -112,7 +112,8 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	if verdict == namecache.VerdictRefuse || !attempt.IsUnnamed && o.isCachedPathStale(inode.Parent, namecache.RefusalByHandle) {
 		return true
 	}
-	return attempt.IsWrite && heldAccess == openstate.ShareRead && o.refuseOutdatedPages(inode)
+	o.hasOutdatedPages = attempt.IsWrite && heldAccess == openstate.ShareRead && o.refuseOutdatedPages(inode)
+	return o.hasOutdatedPages
 }
 
 // refuseOutdatedPages reports whether an OPEN for writing by filehandle must be refused, so that the host discards its pages of inode.

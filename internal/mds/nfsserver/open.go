@@ -34,6 +34,8 @@ type opening struct {
 	// isReopen means that openstate.Table.RequestReopen has caused the OPEN.
 	isReopen         bool
 	precedingRefusal *namecache.RefusalRound
+	// hasOutdatedPages is the result of refuseOutdatedPages.
+	hasOutdatedPages bool
 }
 
 func decodeShares(access nfs4.ShareAccess, deny nfs4.ShareDeny) (openstate.Share, openstate.Share, error) {

@@ -25,7 +25,7 @@ type hostFile struct {
 type refusedOpens struct {
 	count      int
 	latestTime time.Time
-	// awaitsRepetition means that no OPEN for writing has succeeded since latestTime.
+	// awaitsRepetition means that no OPEN for writing has succeeded since a refusal for outdated pages.
 	awaitsRepetition bool
 	// cachedLocation is the name that an OPEN has cached since the latest refusal of an OPEN or a LOOKUP, or zero.
 	cachedLocation namespace.Location
@@ -42,8 +42,9 @@ func (h *History) findRefusedOpens(now time.Time, client clientstate.Key, file o
 	return nil
 }
 
-// RecordRefusedOpen follows the refusal of an OPEN for writing by filehandle, for any reason.
-func (h *History) RecordRefusedOpen(now time.Time, client clientstate.Key, file object.FileID) {
+// RecordRefusedOpen follows the refusal of an OPEN for writing by filehandle, for outdated pages or for a former name.
+// A call by a former name can end without another OPEN of file, so its repetition is not awaited.
+func (h *History) RecordRefusedOpen(now time.Time, client clientstate.Key, file object.FileID, isForPages bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	refused := h.findRefusedOpens(now, client, file)
@@ -51,7 +52,7 @@ func (h *History) RecordRefusedOpen(now time.Time, client clientstate.Key, file 
 		refused = new(refusedOpens)
 	}
 	refused.count++
-	refused.latestTime, refused.awaitsRepetition, refused.cachedLocation = now, true, namespace.Location{}
+	refused.latestTime, refused.awaitsRepetition, refused.cachedLocation = now, refused.awaitsRepetition || isForPages, namespace.Location{}
 	putRecent(h.refusedOpensByFile, hostFile{client, file}, refused)
 }
 
@@ -67,12 +68,13 @@ func (h *History) RecordOpen(now time.Time, client clientstate.Key, file object.
 	}
 }
 
-// AwaitsRepetition reports whether no OPEN for writing of file has succeeded since a recent RecordRefusedOpen.
+// AwaitsRepetition reports whether an OPEN for writing of file may repeat one that was refused for outdated pages, or that has waited.
 func (h *History) AwaitsRepetition(now time.Time, client clientstate.Key, file object.FileID) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	refused := h.findRefusedOpens(now, client, file)
-	return refused != nil && refused.awaitsRepetition
+	round := h.findRound(client, file)
+	return refused != nil && refused.awaitsRepetition || round != nil && round.writeWaiterCount > 0 && round.awaitsRepetitions(now)
 }
 
 // RefuseLookup reports whether a LOOKUP of inode at location may belong to the final attempt of an open call.

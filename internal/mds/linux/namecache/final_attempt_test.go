@@ -12,7 +12,7 @@ import (
 func TestLookupsOfAnUncachedNameAreNotRefusedRepeatedly(t *testing.T) {
 	history, now := NewHistory(), time.Now()
 	location := namespace.Location{Directory: namespace.RootID, Name: "log"}
-	refuseOpen := func() { history.RecordRefusedOpen(now, openingHost, renamedFileID) }
+	refuseOpen := func() { history.RecordRefusedOpen(now, openingHost, renamedFileID, false) }
 	openByName := func() { history.RecordOpen(now, openingHost, renamedFileID, location, true) }
 	refuseLookup := func() bool {
 		return history.RefuseLookup(now, openingHost, location, &namespace.Inode{ID: renamedFileID})
