@@ -41,3 +41,11 @@ call was refused twice. That is another trigger, and an open issue. The script n
 
 - `linux/live-writer-blocks-sole-mirror` passed if its guest was paused for 18 s at the restart, because the host missed its grace period of 8 s. With 60 s, it fails after that pause too.
 - By reading, the lease of the dead writer in `linux/timed-out-mirrors-block-removal` could end during a command that preceded the kill of its servers, or a stalled mirror could have been replaced. It now looks up the mirrors first.
+
+## The runner
+
+The runner admitted scripts by their recorded costs alone. While the host of a virtual machine took half of its CPU time, the load average reached 300, and servers missed their timeouts.
+It now scales its capacity by the share that `/proc/stat` does not show as stolen, and falls to 40% while under a tenth of the time is idle. A run under such load takes longer, and exposes fewer races.
+
+All scripts shared one mount namespace, and some create further ones. Each of those copied every other script's mounts, so that an unmounted FUSE process kept serving.
+That probably triggered a failure of `client/closing-mount-evicts-its-successor`, whose bug was real and now has a script of its own. Each script now runs in its own mount namespace.

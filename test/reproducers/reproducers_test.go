@@ -111,7 +111,9 @@ func executeScript(t *testing.T, run scriptRun, costs *costTable) ([]byte, error
 	command.Stdout, command.Stderr = outputFile, outputFile
 	// With autogroups, Linux divides the processors among sessions, and each server has its own. In the
 	// session of this process, all guests together would get the share of one server.
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// A mount namespace that a script creates copies all mounts that it sees, and keeps them alive after their
+	// unmount. Each script therefore has its own, which hides the mounts of the others.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Unshareflags: syscall.CLONE_NEWNS}
 	startTime := time.Now()
 	require.NoError(t, command.Start())
 	runErr := command.Wait()
