@@ -92,7 +92,7 @@ type RefusalRound struct {
 	// isUnnamed means that the round has refused only one call for writing, twice, and that this call has no name.
 	isUnnamed        bool
 	writeWaiterCount int
-	// isHeld means that the host has not yet run for pathWalkTimeout since the refusal of a waiter for writing.
+	// isHeld means that the host has not yet run for pathWalkTimeout since the refusal of a waiter without a name.
 	isHeld bool
 	// exemptionTime is that of the latest OPEN that was accepted as a possible repetition.
 	exemptionTime time.Time

@@ -140,3 +140,13 @@ func TestRepeatedWalkMakesNoRefusalOfAResolvedDirectoryDue(t *testing.T) {
 		require.False(t, f.history.RefusePath(OpenAttempt{Client: openingHost, File: renamedFileID, IsWrite: true, ArrivalTime: f.now}, RefusalByName))
 	}
 }
+
+func TestStallDoesNotExtendTheExemptionOfCallsByName(t *testing.T) {
+	f := newRenamedFile()
+	f.requireVerdict(t, time.Millisecond, true, VerdictRefuse)
+	waiting := f.requireVerdict(t, time.Millisecond, true, verdictWait)
+	f.history.RecordLookup(f.now, openingHost, renamedFileID)
+	require.Equal(t, VerdictRefuse, f.history.evaluateOpen(f.now.Add(pathWalkTimeout), waiting))
+	waiting.round.isHeld = true
+	f.requireVerdict(t, 3*pathWalkTimeout, true, VerdictRefuse)
+}

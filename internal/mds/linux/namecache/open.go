@@ -74,7 +74,7 @@ func (h *History) evaluateOpen(now time.Time, attempt *OpenAttempt) Verdict {
 		round.hasRefusedWaiter = false // This is the call's final attempt, so no later OPEN needs the exemption.
 		attempt.IsUnnamed = true
 		return VerdictAccept
-	case round.hasRefusedWaiter && round.awaitsRepetitions(now),
+	case round.hasRefusedWaiter && now.Sub(round.deadline) < pathWalkTimeout,
 		round.verifiedTruncateCount > 0 && now.Sub(round.exemptionTime) < pathWalkTimeout:
 		round.exemptionTime = now
 		return VerdictAccept // A third refusal would fail the call.
@@ -222,11 +222,11 @@ func (h *History) AwaitVerdict(attempt *OpenAttempt, awaitHost AwaitHost) Verdic
 	return verdict
 }
 
-// holdRound keeps the time for the repetitions of refused waiters from ending in a stall, for at most repeatedCallTimeout. It does not block.
+// holdRound keeps the time for the final attempt of a call without a name from ending in a stall, for at most repeatedCallTimeout. It does not block.
 func (h *History) holdRound(round *RefusalRound, awaitHost AwaitHost) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if round.isHeld {
+	if round.isHeld || !round.isUnnamed {
 		return
 	}
 	round.isHeld = true
