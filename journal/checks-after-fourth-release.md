@@ -72,6 +72,26 @@ Not traced: 27,406 fences for 236 copies in a stalled repair, 1,033 failed copie
 | The last repairs | 2 | 1 | A local [clamped mtime](copy-accepts-clamped-mtime.md), whose fix was undone |
 | The guard's deadlock | 1 | 0 | [Old pages behind many locked ones](locked-pages-keep-old-pages.md) |
 
+## Of e7824d5e
+
+| Part | New bugs | Held |
+|---|---|---|
+| The core, with a record of 746,239 calls under 1,384 faults | 2, of which one stored wrong bytes | No saved data was lost through 204 power losses and write errors, 642 clock steps and 30 fills of the cluster. Each of 722 repair copies followed its fences. |
+| Two Linux hosts, gateways and the Go client | 5, of which two lost saved data without a fault | About 6,900 calls against a model, and 129,154 Go calls through rotations and revocations of certificates |
+| Upgrade, restore, health and purges | 6: three approved stops that broke service, and three purges of files in use | Four upgrades from 4edff959 under load, two runs with mixed versions, 13 restores of old backups, and the old manual's commands and Go examples |
+
+The record did not check F1 at the lab's counts, F3, that evidence is durable before a copy, Linux hosts or rights. Five restored files were short, which fits the open loss of a trailing hole, but was only inferred from their sizes.
+Not traced: writes that waited 130 s in a full cluster with a power loss every 4 s, writers that waited 116 s beside restarts under 3 s apart, a late promotion of files at risk beside an offline server, and a Linux lock waiter that took 27 s after a gateway's restart.
+A Linux host's read-only open of a rotated name can return the renamed file after a lookup of its new name.
+
+## Of the fixes after e7824d5e
+
+| Group | Bugs found | Of those, regressions | Result |
+|---|---|---|---|
+| Named mounts, held replies and commands | 5 | 3 | Fixed |
+| Data servers and Linux opens | 3 | 3 | The fix of refused writes zeroed a saved append, and was undone. The two others were fixed. |
+| Purges, pushes and held replies | 3 | 1 | See [the known issues](../docs/known-issues.md) for what remains. |
+
 ## Tests that the reviews found weaker
 
 | Test | Difference |
@@ -87,6 +107,13 @@ Not traced: 27,406 fences for 236 copies in a stalled repair, 1,033 failed copie
 | `TestMountReconnectsFromPrivilegedPort` | A relay checks each source port, so the MDS does not see the reused one. |
 | `extension-waits-for-own-reservation` | Its 60 s are below the lease, but above the recall's timeout. |
 | `client/slow-search-leaves-old-pages`, `client/background-save-tears-cached-append`, `client/unknown-size-hides-linux-append`, `linux/stalled-host-misses-quota-error`, `ds/later-snapshot-prolongs-wait-of-writer` | A slow machine can miss their triggers, and they then pass. |
+| `TestJobsAndNightlyLoadSurviveRestarts` | It evicts the benchmark's clients that remain in grace, so it would miss one that leaves its record while the MDS is up. |
+| `linux/setxattr-starves-stat` | It subtracts the time in which `statvfs` stalls too. |
+| `linux/eight-flushes-exceed-quota` and three other scripts of quotas | After a logged fault of a data server, an excess up to the size of the interrupted files counts as the open issue. |
+| `history/close-in-outage-counts-as-missing-reclaim`, `correctness/false-error-reports` | After a logged unreachable server, any number of repairs counts as the open issue of a missed probe. |
+| The mutant "reply before the evidence is synced" | It also omits the wait for the witnesses. |
+| Three setups with clones | They continue after a short count from `copy_file_range`, and so accept a copy in place of a clone. |
+| `exec-before-reclaim-misses-writer`, the two `*-slow-disk` scripts | A slow machine can miss their triggers, and they then pass. |
 
 ## Failed runs of the test suite
 
@@ -105,3 +132,4 @@ Not traced: 27,406 fences for 236 copies in a stalled repair, 1,033 failed copie
 | 0ab43e16 | Light other work, and the host took up to 70% of the CPU time | `linux/follower-of-large-copy-gets-zeros` showed [a deadlock](revocation-waits-for-its-own-reads.md). A mutant and five scripts [depended on timing](timing-dependent-tests.md). `linux/append-after-open-zeroes-saved-record` got `EIO` for its own zeros, probably in the case that 2fcbb5cc fixed; 42 later runs passed. |
 | e7824d5e | Idle, but the host took 20 to 60% of the CPU time | Four scripts, in 51 minutes. `user/git-rebase-sees-local-changes` and `ds/deleted-versions-block-freeing-of-space` exceeded the runner's 700 s. The mount of `mds/clock-step-fails-waiting-change` timed out. `access/server-restart-empties-trash` got `ENOSPC` in its setup. |
 | e7824d5e | Idle | `TestJobsAndNightlyLoadSurviveRestarts`, `mds/held-replies-fill-session`, `client/closing-mount-evicts-its-successor`, and `ESTALE` in `linux/close-of-reader-lets-locked-append-overwrite` and `linux/concurrent-opens-of-moved-file-succeed`. |
+| 46c6ebf6, the scripts only | 220 to 1,080 | Two mounts exceeded their connect timeout of 5 s, and `linux/eight-flushes-exceed-quota` exceeded its quota. |
