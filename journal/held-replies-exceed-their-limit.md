@@ -16,7 +16,7 @@ CI's output does not show which one it met.
 **Regression.** At first every change counted from its admission, except while it waited for a layout. The independent test of this fix truncated 80 files of a paused writer, which is
 another wait, and an unrelated `mkdir` of that host took 5 s. `TestWaitingAttributeChangesBlockNoMkdir` failed with that version.
 
-**What remains.** The changes that can wait for a client still count only once they have run. A burst of them can exceed the limit if the MDS stalls in their midst.
+**What remains.** Except for [a SETATTR of the size](#truncates-that-had-waited-for-one-host), the changes that can wait for a client still count only once they have run. By the source, a burst of them can exceed the limit if the MDS stalls in their midst, or if their waits end together.
 
 **Tests.** `TestConcurrentChangesHoldAtMostHalfOfTheSlots` and two cases of `TestReconnectionHoldsNoFurtherSlots` failed before.
 On real processes, with the MDS paused for 4.5 s just after the jobs' start, the read was blocked in 10 of 26 runs before, and in 0 of 16 after.
@@ -24,3 +24,17 @@ On real processes, with the MDS paused for 4.5 s just after the jobs' start, the
 **Failed attempts.** Random pauses of the script's processes blocked no read in over 60 runs. Counting the directories that had been made showed the first gap.
 
 **Cost.** A Linux host with `nconnect` now has 32 changes in flight in all, and not on each connection, before further ones are repeated after 100 ms. That was not timed.
+
+## Truncates that had waited for one host
+
+**Found by** the independent test of the fix above, whose correction had reopened this gap. The fourth release has it too.
+
+**Symptom.** A host truncated 120 files that a paused mount had open. A data server died during that wait, and the host then read nothing until it returned.
+
+**Cause.** All of them were admitted while no reply was held, and all succeeded when the mount resumed.
+
+**Fix.** A SETATTR of the size repeats the check after its waits, just before the change, and counts from there. That count limits only truncates, so they block no `mkdir`.
+
+**Cost.** A truncate beyond the limit is repeated with its announcement. That was not timed.
+
+**Test.** `mds/waiting-truncates-fill-session`.

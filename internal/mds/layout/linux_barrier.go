@@ -15,6 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushquery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/tails"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -114,7 +115,7 @@ func (m *Manager) awaitChangeWithinScope(ctx context.Context, entry *filestate.E
 		entry.Barrier.PostponeMark(time.Now(), client)
 	case isWrite:
 		m.marks.RecordWriteBack(entry, client)
-	case errors.Is(err, recovery.ErrMustWait) && m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache):
+	case (errors.Is(err, recovery.ErrMustWait) || errors.Is(err, nfs4.ErrDelay)) && m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache):
 		entry.Barrier.RecordRefusedChange(time.Now(), client)
 	}
 	return err

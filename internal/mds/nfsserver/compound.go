@@ -71,6 +71,8 @@ type compound struct {
 	isReplyHeld bool
 	// isChangeRunning means that the current operation is counted in session.ChangeCounts.Running.
 	isChangeRunning bool
+	// isTruncating is the same for session.ChangeCounts.Truncating.
+	isTruncating bool
 	// finishBarrierOperation, if set, runs when the reply is sent.
 	finishBarrierOperation func()
 	// mayFollowSkippedFlush means that the request may have waited for a size refresh, during which an exit skips its flush.

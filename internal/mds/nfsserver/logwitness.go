@@ -79,11 +79,30 @@ func (c *compound) countPrecedingChanges(arguments nfs4.Args) int32 {
 	return counts.Held.Load()
 }
 
+// admitTruncate repeats the check of the slots just before a SETATTR changes the size. Truncates that have waited
+// for the same client were all admitted while no reply was held. They have their own count, so they block no other change.
+func (c *compound) admitTruncate() error {
+	if c.logWitnesses == nil || !c.hasRequest || c.isReplyHeld || c.isTruncating || c.operations[c.nextIndex].opcode != nfs4.OpSetAttr {
+		return nil
+	}
+	counts := c.request.GetChangeCounts()
+	if precedingCount := counts.Truncating.Add(1) - 1; precedingCount+counts.Held.Load() > int32(c.request.Result.HighestSlotID/2) {
+		counts.Truncating.Add(-1)
+		return nfs4.ErrDelay
+	}
+	c.isTruncating = true
+	return nil
+}
+
 // endRunningChange follows holdReplyOfChange, so that a successful change is always in one of the counts.
 func (c *compound) endRunningChange() {
 	if c.isChangeRunning {
 		c.isChangeRunning = false
 		c.request.GetChangeCounts().Running.Add(-1)
+	}
+	if c.isTruncating {
+		c.isTruncating = false
+		c.request.GetChangeCounts().Truncating.Add(-1)
 	}
 }
 

@@ -163,6 +163,11 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 		}
 	}
 	_, err = c.layouts.SetAttributes(ctx, c.client, file, size, c.recordAttributeChange, func(inode *namespace.Inode) error {
+		if size != nil {
+			if err := c.admitTruncate(); err != nil {
+				return err
+			}
+		}
 		err := c.namespace.ApplyAttributes(c.credentials, inode, changes)
 		if err == nil && size != nil && *size < inode.Size {
 			inode.WasShortened = true

@@ -11,6 +11,8 @@ import (
 type ChangeCounts struct {
 	// Running counts the operations that wait for no client, and will hold their reply if they succeed.
 	Running atomic.Int32
+	// Truncating counts the truncates whose wait for other clients has ended, until they are in Held.
+	Truncating atomic.Int32
 	// Held counts the transmissions with Request.IsReplyHeld whose reply has not been sent.
 	Held atomic.Int32
 }
