@@ -175,9 +175,8 @@ func (t *Table) HasKeptFiles() bool {
 	return len(t.expired.keptFiles) > 0
 }
 
-// ReleaseExpiredOpens ends the expired opens of all clients without expired locks, and all that postpone a deletion.
-func (t *Table) ReleaseExpiredOpens() error {
-	err := t.removeExpiredClients(func(client *expiredClient) bool { return t.expired.lockedFilesByIdentity[client.identity] == nil })
+// ReleaseExpiredOpens ends the expired opens that postpone a deletion. The others hold no space, and keep a purge from their files.
+func (t *Table) ReleaseExpiredOpens() (err error) {
 	t.expired.mutex.Lock()
 	keptFiles := maps.Clone(t.expired.keptFiles)
 	t.expired.mutex.Unlock()
