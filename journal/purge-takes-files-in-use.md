@@ -15,7 +15,7 @@ an unconditional update would undo `touch -d` at the close of an idle open, and 
 
 **Cost.** One more read of the cached inode for each such close, and still one write for each file and day at most. A descriptor that is never read counts too.
 
-**Left.** By the source, the close updates nothing for an `O_RDWR` open that was reclaimed, which may belong to a copy that has set the atime, or if the host never returns after an MDS restart.
+**Left.** [An MDS restart can hide that close](#a-read-before-an-mds-restart-open).
 
 **Tests.** `operator/purge-takes-file-read-through-old-descriptor` and `TestCloseUpdatesAnAccessTimeThatBecameOldDuringTheOpen`.
 
@@ -45,6 +45,34 @@ an hour, or until a lease period after the host's return. The record survives fu
 **Cost.** A client that dies around an MDS restart postpones the purge of all older files by an hour. Durable opens would be exact, but cost a commit for each open.
 
 **Test.** `operator/purge-takes-open-file-after-missed-grace`.
+
+## An open file of an absent host, when space is short
+
+**Found by.** The independent test of the fix above.
+
+**Symptom.** An absent host had an input and a deleted file open. After the cluster had filled, the purge took the input.
+
+**Cause.** To free the deleted files of expired opens, the MDS dropped the whole record of each client without locks, with its linked files.
+
+**Fix.** It ends only the expired opens that postpone a deletion, as it did for a client with locks.
+
+**Cost.** A file of that host that is deleted later keeps its space until the next check for a shortage.
+
+**Test.** `operator/low-space-lets-purge-take-open-file`.
+
+## A read before an MDS restart (open)
+
+**Found by.** The independent test of the first fix above.
+
+**Symptom.** A job reads a descriptor while the atime becomes a day old, and the MDS restarts. The close then updates nothing if the descriptor has `O_RDWR`,
+or if it is closed before its reclaim. The purge takes the file.
+
+**Cause.** Plain opens are not durable. The new MDS never learns of one that is not reclaimed, and does not know the start time of one that is.
+
+**Why no small fix exists.** Without that time, a reader looks like a copy that has set an old atime through its descriptor: both have an old atime and possibly a recent ctime.
+An update for both would undo `cp -a`. A fix needs durable opens, or clients that report their reads, which Linux does not. Neither was built.
+
+**Test.** `operator/restart-hides-read-from-purge`, an expected failure.
 
 ## A directory that was moved before the upgrade (open)
 
