@@ -12,6 +12,9 @@
 `operator/stop-approved-despite-isolated-followers` is an expected failure.
 The first script restarts the MDS between its attempts to get the mark. Under random stalls, one run in ten had otherwise never got it, because a host that has once reported two domains is ignored while it keeps reporting.
 
+**Regression.** The independent test of this fix saw in the source that the warning about writes also waives the refusal for too few witnesses, so a blocked link let a needed witness stop.
+That refusal now ignores the links. `TestBlockedLinkDoesNotExcuseTheStopOfANeededWitness` failed before.
+
 **What remains.** The mark of a blocked link lapses after 1 to 32 minutes without new reports, and the check then trusts that server again.
 
 For the isolated followers, no fix has been built. The command cannot ask a follower, because that passes each operator call to the leader. A follower does probe the servers for a

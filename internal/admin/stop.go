@@ -82,7 +82,7 @@ func (c *Client) CheckStop(ctx context.Context, names []string) (StopVerdict, er
 	if err != nil {
 		return StopVerdict{}, err
 	}
-	verdict := StopVerdict{BlocksWrites: countWritableDomains(status, nodes) < 2}
+	verdict := StopVerdict{BlocksWrites: countWritableDomains(status, nodes, false) < 2}
 	var stopped []object.StoreID
 	for _, member := range nodes.Members {
 		verdict.NodeNames = append(verdict.NodeNames, member.Name)
@@ -106,7 +106,8 @@ func (c *Client) CheckStop(ctx context.Context, names []string) (StopVerdict, er
 	}
 	quorumReason, err := c.checkQuorum(ctx, final, nodes.Members, stopped)
 	reasons = append(reasons, quorumReason, checkMemberSpace(final, nodes.Members), findInterruptedServer(status, final))
-	if !verdict.BlocksWrites && final.acceptsChangesWithout(nil) && !final.acceptsChangesWithout(stopped) {
+	// A server with a blocked link can still be a witness, so its domain gives no reason to accept that wait.
+	if countWritableDomains(status, nodes, true) >= 2 && final.acceptsChangesWithout(nil) && !final.acceptsChangesWithout(stopped) {
 		reasons = append(reasons, "all changes would wait, because too few witnesses would remain; first set the servers to maintenance, or stop fewer at once")
 	}
 	verdict.Reasons = slices.Compact(slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" }))
@@ -114,11 +115,12 @@ func (c *Client) CheckStop(ctx context.Context, names []string) (StopVerdict, er
 	return verdict, err
 }
 
-func countWritableDomains(status Status, stopped Nodes) int {
+func countWritableDomains(status Status, stopped Nodes, includesBlockedLinks bool) int {
 	domains := map[string]bool{}
 	for _, server := range status.DataServers {
 		acceptsMirrors := server.State == ServerActive || server.State == ServerMaintenance
-		if acceptsMirrors && server.IsOnline && !server.IsFull && server.LinkFault != LinkBlocked && !slices.Contains(stopped.DataServers, server) {
+		isReachable := server.IsOnline && (includesBlockedLinks || server.LinkFault != LinkBlocked)
+		if acceptsMirrors && isReachable && !server.IsFull && !slices.Contains(stopped.DataServers, server) {
 			domains[server.FailureDomain] = true
 		}
 	}
