@@ -12,6 +12,12 @@ and the save fails with `EIO`. Leaving out only those bytes would mix two values
 **What remains.** Without a fault, the other host's push writes the page back, so the store takes effect after that host's write. Both are unsaved until then, and no lock orders them.
 Preferring the write was not built: if it has preceded the store without a push, a successful `msync` would lose that store. A write of the baseline's own value is not recognized either.
 Nor is a truncate and an extension that leave that value, as the independent test of this fix found (`client/paused-store-survives-truncate`, an expected failure).
-The client learns of such a truncate only with unsaved writes. No fix has been tried.
+The client learns of such a truncate only with unsaved writes.
+
+**Failed attempt.** A build discarded every store to a page that had outlasted a revocation, once another host had changed the file. The open script passed. But a store beside another host's write to other bytes then failed with `EIO` too,
+which `client/paused-store-undoes-saved-write` forbids. Both histories can leave the same bytes and size, so only the MDS can tell them apart.
+
+The truncate epoch in a write grant does not suffice, by the code. A fill takes no grant, so it has no epoch to compare, and `recordTruncate` stores nothing without a grant since the previous truncate.
+A fix needs a stored record of each file's shrinks, with their sizes, in a reply that precedes the fill. That changes the format and the protocol, and was not built.
 
 **Cost.** One more read for such a write-back. A store during the cutoff fails too, if it has followed the other host's write to the same bytes.
