@@ -10,7 +10,21 @@
 
 **Test.** `client/failed-direct-write-truncates-file` failed before.
 
-**What remains.** The two requests are equal, so an untraced caller still loses the append (`client/untraced-direct-write-truncates-file`, an expected failure). By the code, so does io_uring.
-The mount's own refusal of an untraced write is such a failure too. It could recognize the truncate that follows that refusal, which has not been tried.
-
 **Cost.** One read of `/proc` for each `ftruncate`.
+
+## Untraced callers
+
+The two requests are equal, so an untraced caller still lost the append. But the kernel ignores an error of its own truncate, which makes a refusal safe for both.
+
+**Fix.** It applies to an open with `O_DIRECT`, and to an uncached one whose write the mount has just refused with `EINTR`. If the caller is untraced or in io_uring, and the size is one that the kernel can have cached,
+the mount takes the write grant and compares the file's size. A larger file gives `EINTR`, and the kernel gets the new size, so that a repeated `ftruncate` is recognized.
+An equal size only sets the mtime, because another append could precede the truncate.
+
+**Test.** `client/untraced-direct-write-truncates-file` failed before. Beside a loop of failing writes, 0 to 6 of 200 saved appends remained before, and all 200 afterwards, in four runs each. io_uring was not tested.
+
+**Cost.** Such an `ftruncate` needs the write grant. Beside another host's append, it was refused 1 to 3 times before it succeeded (`client/untraced-ftruncate-gives-eintr`, an expected failure).
+None was refused in 1,200 random writes, allocations and truncates of a single host.
+
+**What remains.** An asynchronous write through an open without `O_DIRECT` has the same truncate (`client/untraced-aio-write-truncates-file`, an expected failure). By the code, so has a write after `fcntl` has set that flag.
+After a bad buffer, no request precedes that truncate. Refusing it for every open would give `EINTR` to ordinary programs that empty a shared log, and C programs rarely repeat `ftruncate`.
+If another host has shrunk the file, the kernel's truncate still extends it to the cached size.

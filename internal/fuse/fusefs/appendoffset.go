@@ -82,11 +82,7 @@ func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, of
 	if err != nil || !isAtTruncatedEnd && offset >= fileSize {
 		return err
 	}
-	// The refusal ends this call, which holds the inode's lock. That replaces the child of confirmAppendOffset, which may have no path.
-	p := &open.node.pages
-	p.mutex.Lock()
-	p.sizes.minAppendOffset = p.sizes.min
-	p.mutex.Unlock()
+	open.node.pages.narrowAppendOffset()
 	if open.refusalTime.CompareAndSwap(0, time.Now().UnixNano()) {
 		fs.logger.Warn("interrupting a write over another host's concurrent one, because the mount cannot trace whether it has RWF_APPEND",
 			"file", open.node.id, "offset", offset)
@@ -95,6 +91,13 @@ func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, of
 		return syscall.ESTALE
 	}
 	return syscall.EINTR
+}
+
+// narrowAppendOffset precedes a reply that ends a call under the inode's lock. That replaces the child of confirmAppendOffset, which may have no path.
+func (p *pageContents) narrowAppendOffset() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sizes.minAppendOffset = p.sizes.min
 }
 
 // checkUntracedAppend takes a WRITE with O_APPEND. For RWF_NOAPPEND it gives the error of the kernels without that flag.
