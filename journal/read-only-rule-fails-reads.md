@@ -14,11 +14,13 @@
 
 **Cause.** Linux has one open state for a user and a file, and fails it if any OPEN of its recovery gets `NFS4ERR_ROFS`.
 
-**Fix.** The MDS accepts the recovery of a write open that the host has had, and records it for a restart. It still refuses each change and each write layout. The descriptor can write again if the rule changes back.
+**A fix that was undone.** In 09eb20f9, the MDS accepted the recovery of a write open that the host had had, and still refused each change and each write layout. The reads succeeded. The independent test of that fix found three regressions, which are worse than the error:
 
-- The first attempt accepted only `CLAIM_FH`, and failed. Linux starts with a reclaim, whose answer must be `NFS4ERR_NO_GRACE`.
-- Granting only the right to read was not built. Under a later writable rule, each WRITE would get `NFS4ERR_OPENMODE` for a stateid that tests as valid.
+- A direct host's `O_DIRECT` write returned 0 and stored nothing, because Linux drops a LAYOUTGET's `NFS4ERR_ROFS`. `NFS4ERR_LAYOUTUNAVAILABLE` is untried.
+- The read-only host could take new exclusive locks.
+- Its first lock made other hosts' opens wait for 80 s, for pages that it could no longer store.
 
-**Cost.** One record for each such open. It counts as a writer until its close, so the file cannot be executed.
+A first version accepted only `CLAIM_FH`, and failed. Linux starts with a reclaim, whose answer must be `NFS4ERR_NO_GRACE`.
+Granting only the right to read was not built. Under a later writable rule, each WRITE would get `NFS4ERR_OPENMODE` for a stateid that tests as valid.
 
-**Tests.** `linux/read-only-rule-fails-linux-reader` failed before. `TestReadOnlyExportRestoresOnlyFormerWriteOpensOfLinux` has the refusals.
+**Test.** `linux/read-only-rule-fails-linux-reader` is an expected failure.

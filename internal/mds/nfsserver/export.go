@@ -3,7 +3,6 @@ package nfsserver
 import (
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -99,26 +98,10 @@ func (c *compound) isReadOnly() bool {
 
 // checkReadOnly refuses a change if isReadOnly. A replayed change was made earlier.
 func (c *compound) checkReadOnly(arguments nfs4.Args) error {
-	if c.isReadOnly() && c.replayed == nil && needsWritableExport(arguments) && !c.restoresWriteOpen(arguments) {
+	if c.isReadOnly() && c.replayed == nil && needsWritableExport(arguments) {
 		return nfs4.ErrROFS
 	}
 	return nil
-}
-
-// restoresWriteOpen reports whether arguments recover a write open that a Linux host had before its rule became read-only.
-// After a refusal, Linux would fail that user's read descriptors too. The open permits no change, because checkReadOnly refuses each one.
-func (c *compound) restoresWriteOpen(arguments nfs4.Args) bool {
-	args, isOpen := arguments.(*nfs4.OpenArgs)
-	if !isOpen || args.Create || args.ShareDeny != 0 || !c.profile.Has(clientstate.RecoversLazily) {
-		return false
-	}
-	if args.Claim != nfs4.ClaimPrevious && (args.Claim != nfs4.ClaimFH || !c.isStateRecovery()) {
-		return false
-	}
-	file := c.current.file
-	formerAccess := c.opens.GetAccess(c.client, file) | c.opens.GetRecordedAccess(c.client, file) |
-		c.opens.GetExpiredAccess(file, c.sessions.GetOwnerID(c.client), c.principal, c.peer.access.TrustsRoot)
-	return formerAccess&openstate.ShareWrite != 0
 }
 
 func needsWritableExport(arguments nfs4.Args) bool {

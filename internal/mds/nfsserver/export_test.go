@@ -3,7 +3,6 @@ package nfsserver
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -153,31 +152,4 @@ func TestHiddenGroupsGrantOnlyWhatTheKernelHasChecked(t *testing.T) {
 	require.Equal(t, nfs4.OK, getStatus(shared))
 	require.Equal(t, nfs4.ErrAccess, getStatus(private))
 	require.Equal(t, nfs4.ErrAccess, getStatus(rootGroup), "root squash")
-}
-
-func TestReadOnlyExportRestoresOnlyFormerWriteOpensOfLinux(t *testing.T) {
-	s := newTestServer(t)
-	written := s.createInode(namespace.RootID, "written", namespace.TypeRegular, 0o666)
-	read := s.createInode(namespace.RootID, "read", namespace.TypeRegular, 0o666)
-	c := s.connect("Linux NFSv4.2 client")
-	descriptor := c.openAsLinux(written, nfs4.ShareAccessBoth)
-	c.openAsLinux(read, nfs4.ShareAccessRead)
-	s.advanceTime(5 * time.Minute)
-	s.access.IsReadOnly = true
-	c = s.connect(c.name)
-	getWriteOpenStatus := func(file object.FileID, mask nfs4.Bitmap) nfs4.Status {
-		return c.call(putFile(file), newOperation(&nfs4.OpenArgs{Claim: nfs4.ClaimFH, ShareAccess: nfs4.ShareAccessBoth}, new(nfs4.OpenResult)),
-			newOperation(&nfs4.GetAttrArgs{Mask: mask}, new(nfs4.GetAttrResult)))
-	}
-	require.Equal(t, nfs4.ErrROFS, getWriteOpenStatus(read, nfs4.NewBitmap(nfs4.AttrSize)))
-	require.Equal(t, nfs4.ErrROFS, getWriteOpenStatus(written, nfs4.NewBitmap(nfs4.AttrSize, nfs4.AttrMDSThreshold)), "the OPEN of a system call")
-	descriptor.testClient = c
-	descriptor.reopenFile()
-	require.Equal(t, nfs4.ErrROFS, c.call(putFile(written), newWriteOperation(descriptor.stateID)))
-	require.Equal(t, nfs4.ErrROFS, c.call(putFile(written), newLayoutGetOperation(descriptor.stateID, nfs4.IOModeReadWrite)))
-
-	s.restart()
-	c.reconnect()
-	require.Equal(t, nfs4.ErrROFS, c.getReclaimStatus(read))
-	require.Equal(t, nfs4.OK, c.getReclaimStatus(written))
 }

@@ -28,9 +28,6 @@ func isExecutable(inode *namespace.Inode) bool { return inode.Mode&0o111 != 0 }
 
 // recordRights follows the registration of an open, so that either it or RecordTakeover sees a concurrent change of the permissions.
 func (o *opening) recordRights(file object.FileID) {
-	if o.peer.access.IsReadOnly && o.request.Access&openstate.ShareWrite != 0 {
-		o.opens.RecordOpens(file, 0) // restoresWriteOpen needs that record after a restart.
-	}
 	inode, err := o.view.GetInode(file)
 	if err != nil {
 		return // The file of an open is never deleted, and another error ends the term.
