@@ -61,6 +61,16 @@ At 40dc6b5e, all six runs passed their checks. The processors waited for their h
 
 SQLite was 4 to 14% slower in each pair.
 
+At 88d41d73, all six runs passed their checks too. The processors waited for their host for 93, 45 and 83 s in the runs of 4edff959, and for 73, 43 and 32 s in the others, so the shorter stalls show no gain.
+
+| On tmpfs | 4edff959 | 88d41d73 |
+|---|---|---|
+| Nightly run: saved writes/s | 47,618; 59,726; 57,884 | 59,138; 59,685; 59,729 |
+| Its longest stall, s | 11.01; 2.58; 4.49 | 4.55; 1.76; 1.70 |
+| CPU seconds of the whole run, as the host measured them | 648; 587; 573 | 598; 600; 590 |
+| FUSE: 200 SQLite transactions, s | 4.38; 4.12; 4.08 | 4.52; 4.56; 4.09 |
+| FUSE: 20,000 appends of 100 bytes through `O_RDWR` with `O_APPEND`, s | 2.96; 2.71; 2.74 | 2.82; 2.87; 2.64 |
+
 These are seconds through one FUSE mount, on tmpfs. Other tenants starved the first three of the six runs, so only the last of each version is comparable.
 
 | Workload | 4edff959 | 6428ef1b |
