@@ -21,6 +21,9 @@ and ending the wait there would save half an append.
 so another host's record landed inside 9 of 150 appends (`client/buffer-fault-splits-cached-append`, an expected failure). A fix must trace every cached append, and count its remaining bytes over several parts. It has not been tried.
 
 **What remains.** The request does not tell whether a second part follows, so for an untraced caller the wait would delay each `fsync` or `close` after an append that ends at a page boundary
-(`client/background-save-tears-untraced-append`, an expected failure). Delaying only the background saves for those callers was not tried.
+(`client/background-save-tears-untraced-append`, an expected failure).
+
+An attempt held an untraced first part too, and ended the wait at any FSYNC, FLUSH or lock request. The script's append stayed whole, but `fchmod`, `ftruncate` and `futimens` each took 5 s after a whole append that ended at a page boundary.
+Those could end the wait too. But any `close` between the parts would still tear the append, as [a page fault on its buffer](buffer-fault-splits-append.md) still did, so it was not kept.
 
 **Cost.** An append that exceeds a quota gets `EDQUOT` instead of a short count. If a caller is killed between the parts, its exit can wait for 5 s.

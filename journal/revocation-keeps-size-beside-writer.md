@@ -15,4 +15,10 @@ host's saved append if one GETATTR took 20 ms. The known issue had named 5 s.
 A fix must raise the size without knowing it, so it must hold the inode's lock from that raise until a child has lowered the size again. Otherwise `generic_write_checks` gives an append the revoked size as its offset.
 That was not built.
 
+**An attempt.** Beside a reader and a writer, the timeout left the push pending. With a GETATTR that was delayed for 15 s, the Linux host's save then waited, and the transfer had the append (one run).
+Three loads of a direct Linux host beside such a mount did not produce the cycle, with or without that change: a copy of 128 MiB with a follower, appends of 8 MiB with `fdatasync`, and flushes of 600 scattered pages.
+
+It was not kept, because that does not show that the cycle is impossible. `PushLinuxFlushes` has no timeout, and precedes the acknowledgment of all flushes on a store, so one cycle would also stop the other files there.
+The change is safe once the GETATTR of a push provably waits for no such acknowledgment.
+
 **Cost.** Such a flush can now wait for 5 s beside those two descriptors, as it already could beside `O_RDWR`.
