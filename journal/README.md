@@ -547,6 +547,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [A direct read missed a store on Linux 6.1](direct-read-misses-own-store.md)
 - [A stalled append overwrote zeros, was torn, or was read at a wrong offset](stalled-appends.md)
 - [A background save tore a cached append](background-save-tears-append.md)
+- [A page fault on the buffer splits a cached append](buffer-fault-splits-append.md)
 - [The guard needed more than its second](guard-needs-more-time.md)
 - [An eviction ended the extension of a push lease](eviction-ends-lease-extension.md)
 - [The guard's search for dirty pages outlasted the push lease](slow-search-outlasts-push-lease.md)

@@ -18,7 +18,7 @@ An FSYNC, or a FLUSH of the same thread, now ends the wait (`client/whole-append
 and ending the wait there would save half an append.
 
 **An older one, still open**, from the same test: the kernel also ends a WRITE where the next page of the caller's buffer is not resident, at any offset. The mount does not expect a rest there,
-so another host's record landed inside 9 of 150 appends (`client/buffer-fault-splits-cached-append`, an expected failure). A fix must trace every cached append, and count its remaining bytes over several parts. It has not been tried.
+so another host's record landed inside 9 of 150 appends (`client/buffer-fault-splits-cached-append`, an expected failure). A fix must trace every cached append, and count its remaining bytes over several parts. [An attempt](buffer-fault-splits-append.md) caused regressions.
 
 **What remains.** The request does not tell whether a second part follows, so for an untraced caller the wait would delay each `fsync` or `close` after an append that ends at a page boundary
 (`client/background-save-tears-untraced-append`, an expected failure).

@@ -92,6 +92,8 @@ A Linux host's read-only open of a rotated name can return the renamed file afte
 | Data servers and Linux opens | 3 | 3 | The fix of refused writes zeroed a saved append, and was undone. The two others were fixed. |
 | Purges, pushes and held replies | 3 | 1 | See [the known issues](../docs/known-issues.md) for what remains. |
 | A read-only rule on Linux, and the repairs of Linux opens | 3 | 3 | [The fix of the read-only rule](read-only-rule-fails-reads.md#linux-nfs) was undone. |
+| Untraced truncates, and the last repairs | 4 | 4 | All are open, because the old bugs were worse. |
+| Appends that a page fault splits | 4 | 4 | [The fix](buffer-fault-splits-append.md) was not kept. |
 
 ## Tests that the reviews found weaker
 

@@ -28,3 +28,6 @@ None was refused in 1,200 random writes, allocations and truncates of a single h
 **What remains.** An asynchronous write through an open without `O_DIRECT` has the same truncate (`client/untraced-aio-write-truncates-file`, an expected failure). By the code, so has a write after `fcntl` has set that flag.
 After a bad buffer, no request precedes that truncate. Refusing it for every open would give `EINTR` to ordinary programs that empty a shared log, and C programs rarely repeat `ftruncate`.
 If another host has shrunk the file, the kernel's truncate still extends it to the cached size.
+
+The independent test of that fix found no skipped truncate among about 3,000, but two more false errors of an untraced `ftruncate` to the current size. Its write grant needs space (`client/untraced-ftruncate-needs-space`),
+and its update of the mtime lacks the right of the open (`client/untraced-ftruncate-gives-eacces`). Both are open, without an attempt. The fix was kept, because the old bug removed saved appends.

@@ -38,3 +38,6 @@ On real processes, with the MDS paused for 4.5 s just after the jobs' start, the
 **Cost.** A truncate beyond the limit is repeated with its announcement. That was not timed.
 
 **Test.** `mds/waiting-truncates-fill-session`.
+
+**A regression that was kept.** The independent test of that fix found that a truncate can still wait after it is counted, for offline mirrors. 64 of those delayed their host's other truncates by 3.6 to 8.7 s
+(`client/waiting-extensions-block-other-truncates`). No fix was attempted. The old bug blocked that host's reads for a whole outage.

@@ -61,9 +61,9 @@ At 40dc6b5e, all six runs passed their checks. The processors waited for their h
 
 SQLite was 4 to 14% slower in each pair.
 
-At 88d41d73, all six runs passed their checks too. The processors waited for their host for 93, 45 and 83 s in the runs of 4edff959, and for 73, 43 and 32 s in the others, so the shorter stalls show no gain.
+The next candidate was 92ce3a9d with [an attempt at torn appends](buffer-fault-splits-append.md) that was not kept. All six runs passed their checks. The processors waited for their host for 93, 45 and 83 s in the runs of 4edff959, and for 73, 43 and 32 s in the others, so the shorter stalls show no gain.
 
-| On tmpfs | 4edff959 | 88d41d73 |
+| On tmpfs | 4edff959 | Candidate |
 |---|---|---|
 | Nightly run: saved writes/s | 47,618; 59,726; 57,884 | 59,138; 59,685; 59,729 |
 | Its longest stall, s | 11.01; 2.58; 4.49 | 4.55; 1.76; 1.70 |
