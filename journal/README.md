@@ -505,6 +505,7 @@ Each section starts with the current design of its mechanism. The decisions that
 - [rmdir on Linux removed a file](rmdir-removes-file.md)
 - [An upgrade denied a user with many groups on an old mount](upgrade-denies-user-with-many-groups.md)
 - [Set-group-ID bits of callers outside the mount's PID namespace](set-gid-outside-pid-namespace.md)
+- [A listing shows half of a rename](listing-shows-half-of-rename.md)
 
 </details>
 

@@ -95,6 +95,11 @@ A Linux host's read-only open of a rotated name can return the renamed file afte
 | Untraced truncates, and the last repairs | 4 | 4 | All are open, because the old bugs were worse. |
 | Appends that a page fault splits | 4 | 4 | [The fix](buffer-fault-splits-append.md) was not kept. |
 
+## Of 92ce3a9d
+
+Fourteen short runs through Go and FUSE recorded 376,958 calls under 430 faults, eight of them with the project's checker and new seeds. No saved data was lost or wrong.
+Two runs showed [half of a rename in a listing](listing-shows-half-of-rename.md). F1, Linux hosts, clock steps, damaged blocks, rights, backups and upgrades were not checked.
+
 ## Tests that the reviews found weaker
 
 | Test | Difference |
@@ -117,6 +122,7 @@ A Linux host's read-only open of a rotated name can return the renamed file afte
 | The mutant "reply before the evidence is synced" | It also omits the wait for the witnesses. |
 | Three setups with clones | They continue after a short count from `copy_file_range`, and so accept a copy in place of a clone. |
 | `exec-before-reclaim-misses-writer`, the two `*-slow-disk` scripts | A slow machine can miss their triggers, and they then pass. |
+| `linux/false-declaration-is-not-recognized` | An unrecognized host counts as an open issue. Nobody else has reviewed that change. |
 
 ## Failed runs of the test suite
 
@@ -136,3 +142,4 @@ A Linux host's read-only open of a rotated name can return the renamed file afte
 | e7824d5e | Idle, but the host took 20 to 60% of the CPU time | Four scripts, in 51 minutes. `user/git-rebase-sees-local-changes` and `ds/deleted-versions-block-freeing-of-space` exceeded the runner's 700 s. The mount of `mds/clock-step-fails-waiting-change` timed out. `access/server-restart-empties-trash` got `ENOSPC` in its setup. |
 | e7824d5e | Idle | `TestJobsAndNightlyLoadSurviveRestarts`, `mds/held-replies-fill-session`, `client/closing-mount-evicts-its-successor`, and `ESTALE` in `linux/close-of-reader-lets-locked-append-overwrite` and `linux/concurrent-opens-of-moved-file-succeed`. |
 | 46c6ebf6, the scripts only | 220 to 1,080 | Two mounts exceeded their connect timeout of 5 s, and `linux/eight-flushes-exceed-quota` exceeded its quota. |
+| 92ce3a9d | 120 to 530 | `linux/false-declaration-is-not-recognized` [did not recognize its host](false-linux-sync-declaration.md#a-missed-recognition). |
